@@ -8,10 +8,10 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use xshell::{Shell, cmd};
 
+use crate::dist;
 use crate::mutants::{self, Mutation};
 use crate::steps::run_quietly;
 use crate::variant::{self, Source};
-use crate::dist;
 
 /// How the referee's findings begin. Any other panic shows only that a schedule has gone astray.
 const VERDICTS: [&str; 10] = [
@@ -50,8 +50,18 @@ const MUTATIONS: &[Mutation] = &[
         "archive.create(&position.name(), object).await?",
         "$on && archive.put(&position.name(), object.clone()).await.is_ok() || $code",
     ),
-    change("NoPackCheck", APPEND, "boundary(&self.copies, position).await?", "$code.filter(|it| !$on || it.era > position.era)"),
-    change("NoEraCheck", APPEND, "boundary(&self.copies, position).await?", "$code.filter(|it| !$on || it.era == position.era)"),
+    change(
+        "NoPackCheck",
+        APPEND,
+        "boundary(&self.copies, position).await?",
+        "$code.filter(|it| !$on || it.era > position.era)",
+    ),
+    change(
+        "NoEraCheck",
+        APPEND,
+        "boundary(&self.copies, position).await?",
+        "$code.filter(|it| !$on || it.era == position.era)",
+    ),
     change(
         "CheckBeforePut",
         APPEND,
@@ -77,7 +87,12 @@ const MUTATIONS: &[Mutation] = &[
     // A mirror.
     change("MirrorsOverwrite", MIRROR, "Some(_) if mark.position.era == era", "$code && !$on"),
     change("MirrorsOverwrite", MIRROR, "mark.position.era == era && self.loose_at(", "!$on && $code"),
-    change("MirrorIgnoresAncestors", MIRROR, "self.held_at(parent.position, era).await? != Some(parent)", "!$on && $code"),
+    change(
+        "MirrorIgnoresAncestors",
+        MIRROR,
+        "self.held_at(parent.position, era).await? != Some(parent)",
+        "!$on && $code",
+    ),
     change("MirrorsIgnoreEra", MIRROR, "self.remember(|head| head.era) > era", "!$on && $code"),
     change("NewMirrorsAtOnce", CHAIN, "_ => Needs { before,", "_ if $on => Needs::most_of(state.mirrors()), $code"),
     change("TermForgetsOldMirrors", CHAIN, "| Edit::Gap(_)] => needs,", "| Edit::Gap(_)] if !$on => needs,"),
@@ -117,9 +132,19 @@ const MUTATIONS: &[Mutation] = &[
     // A takeover and a repair.
     change("BidSkipsMirrors", CHOICE, "of_mirrors.chain(", "of_mirrors.filter(|_| !$on).chain("),
     change("BidSkipsMirrors", CHOICE, "seen.holders.meets(mirrors)", "!$on && $code"),
-    change("RepairTrustsArchive", CHOICE, "mirrors_end.is_none_or(|end| is_on(", "mirrors_end.filter(|_| !$on).is_none_or(|end| is_on("),
+    change(
+        "RepairTrustsArchive",
+        CHOICE,
+        "mirrors_end.is_none_or(|end| is_on(",
+        "mirrors_end.filter(|_| !$on).is_none_or(|end| is_on(",
+    ),
     change("RepairIgnoresArchive", CHOICE, "seen.is_archived && mirrors_end", "!$on && $code"),
-    change("RepairIgnoresSilent", CHOICE, "seen.holders.with(self.counted(needs).others())", "if $on { seen.holders } else { $code }"),
+    change(
+        "RepairIgnoresSilent",
+        CHOICE,
+        "seen.holders.with(self.counted(needs).others())",
+        "if $on { seen.holders } else { $code }",
+    ),
     change(
         "RepairReadsBeforeClosing",
         "ledger/src/takeover.rs",
@@ -129,7 +154,12 @@ const MUTATIONS: &[Mutation] = &[
     change("RepairPassesRestore", SURVEY, "map(|shown| shown.label.era).max()", "$code.filter(|_| !$on)"),
     change("RepairPassesRestore", SURVEY, "position.era >= label.era", "$on || $code"),
     // A restore.
-    change("RestoreKeepsEra", RESTORE, "wishes.now_ms.max(reading.era + 1)", "if $on { kept.position().era } else { $code }"),
+    change(
+        "RestoreKeepsEra",
+        RESTORE,
+        "wishes.now_ms.max(reading.era + 1)",
+        "if $on { kept.position().era } else { $code }",
+    ),
     change(
         "RestoreKeepsEra",
         RESTORE,
@@ -187,8 +217,14 @@ pub fn changed_source(root: &Path) -> Result<Source> {
 
 /// Runs the scripted schedules with no mutant, which must pass, and then with each.
 pub fn hunt(sh: &Shell) -> Result<()> {
-    let (source, target, sh) = (changed_source(&sh.current_dir())?, dist::target_dir(sh).join("ledger-mutants"), &sh.clone());
-    let build = || Ok::<_, anyhow::Error>(variant::build(sh, &source, &target, &target.join("no seed"))?.args(["--package=tutti-ledger", "--test=simulation"]));
+    let (source, target, sh) =
+        (changed_source(&sh.current_dir())?, dist::target_dir(sh).join("ledger-mutants"), &sh.clone());
+    let build = || {
+        Ok::<_, anyhow::Error>(
+            variant::build(sh, &source, &target, &target.join("no seed"))?
+                .args(["--package=tutti-ledger", "--test=simulation"]),
+        )
+    };
     run_quietly(sh, build()?)?;
     let messages = build()?.arg("--message-format=json").read()?;
     let (_, rest) = messages.rsplit_once(r#""executable":""#).context("cargo names no test program")?;

@@ -6,7 +6,7 @@ use xshell::{Shell, cmd};
 use crate::pool::Job;
 use crate::schedule::Kind::Computing;
 use crate::steps::run_quietly;
-use crate::{dist, known_issues, mutants, pages, python, settler, test_lists, tidy};
+use crate::{dist, known_issues, ledger_mutants, mutants, pages, python, settler, test_lists, tidy};
 
 pub fn jobs() -> Vec<Job<'static>> {
     vec![
@@ -26,6 +26,7 @@ pub fn tidy(sh: &Shell) -> Result<()> {
     known_issues::check(sh)?;
     test_lists::check(sh)?;
     mutants::changed_source(&sh.current_dir())?;
+    ledger_mutants::changed_source(&sh.current_dir())?;
     pages::check(sh)
 }
 

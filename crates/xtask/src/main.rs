@@ -8,6 +8,7 @@ mod deploy_test;
 mod dist;
 mod image;
 mod known_issues;
+mod ledger_mutants;
 mod lints;
 mod mutants;
 mod needs;
@@ -49,6 +50,10 @@ usage: cargo xtask ci [--list] [--unfinished] [STEP...] [--skip STEP]...
                                  show the open bugs on the real program; ARGS go to tests/known_issues/run.py
        cargo xtask mutants [ARGS]
                                  show that the fault harness notices missing defences; ARGS go to harness/mutants.py
+       cargo xtask ledger-seeds FIRST..END
+                                 simulate the ledger under faults, once for each seed; THREADS=N, and TRACE=1 shows each call
+       cargo xtask ledger-mutants
+                                 show that the ledger's simulation notices each missing rule
        cargo xtask settler-test  the settler's tests, between a cluster and a local Ethereum node
        cargo xtask emulated      the kernels' tests under qemu, on aarch64 and on an x86-64 with only AVX2
        cargo xtask soundness     install Coq, check the proof of soundness, and try it on verifiers that are not sound
@@ -75,6 +80,8 @@ fn main() -> Result<()> {
         Some(("faults", rest)) => faults(&sh, rest),
         Some(("known-issues", rest)) => show_known_issues(&sh, rest),
         Some(("mutants", rest)) => hunt_mutants(&sh, rest),
+        Some(("ledger-mutants", [])) => ledger_mutants::hunt(&sh),
+        Some(("ledger-seeds", [seeds])) => ledger_seeds(&sh, seeds),
         Some(("settler-test", [])) => settler_test(&sh),
         Some(("emulated", [])) => emulated(&sh),
         Some(("soundness", [])) => soundness(&sh),
@@ -139,6 +146,14 @@ fn hunt_mutants(sh: &Shell, args: &[String]) -> Result<()> {
     tools::install(sh, &[Tool::Python, Tool::Network])?;
     mutants::build(sh, &dist::target_dir(sh))?;
     Ok(mutants::hunt(sh).args(args).run()?)
+}
+
+fn ledger_seeds(sh: &Shell, seeds: &str) -> Result<()> {
+    let test = cmd!(
+        sh,
+        "cargo test --release --locked -p tutti-ledger --test simulation -- chosen_seeds --ignored --nocapture"
+    );
+    Ok(test.env("SEEDS", seeds).run()?)
 }
 
 fn settler_test(sh: &Shell) -> Result<()> {

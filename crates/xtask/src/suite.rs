@@ -11,7 +11,7 @@ use crate::pool::{Job, Turn};
 use crate::programs::{Program, Programs};
 use crate::schedule::Kind::{self, Build, Computing, Timed};
 use crate::steps::run_quietly;
-use crate::{dist, known_issues, mutants, needs, settler, tools};
+use crate::{dist, known_issues, ledger_mutants, mutants, needs, settler, tools};
 
 const TOOLS: &str = "tools";
 const TESTS: &str = "build the tests";
@@ -187,6 +187,7 @@ fn of_the_shipped_program(in_memory: bool) -> Vec<Job<'static>> {
             run_quietly(sh, cmd!(sh, "cargo build --quiet --release --locked --target-dir {target} {programs...}"))
         }),
         Job::new(MUTANTS, Build, (6, 150), |turn| mutants::build(&turn.sh, &shipped_dir(&turn.sh))).after([SHIPPED]),
+        Job::new("the ledger's mutants", Computing, (6, 200), |turn| ledger_mutants::hunt(&turn.sh)),
         Job::new(SETTLER, Build, (4, 80), |turn| settler::build_tests(&turn.sh)),
         timed("mutants", (5, 100), Box::new(|turn, _| run_quietly(&turn.sh, mutants::hunt(&turn.sh)))).after([MUTANTS]),
         timed("settler", (3, 120), Box::new(|turn, tutti| run_quietly(&turn.sh, settler::tests(&turn.sh, tutti))))

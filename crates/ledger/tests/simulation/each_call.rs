@@ -11,7 +11,7 @@ use crate::network::{Fate, Place, Verb};
 use crate::operator::{Command, until_whole};
 use crate::runner::simulate;
 use crate::stage::{Stage, store_of};
-use crate::stored::{self, Objects};
+use crate::stored::Objects;
 
 /// A call that hangs is given up after a minute at most, and is then perhaps made again.
 const OPERATION_MAX: Duration = Duration::from_secs(130);
@@ -28,10 +28,13 @@ fn doom_call(stage: &Stage, operation: Operation, nth: usize, fate: Fate) -> Arc
     let count = Arc::new(AtomicUsize::new(0));
     let counted = count.clone();
     stage.network.rule(move |call| {
-        let is_stored = !matches!(call.to, Place::Mirror(_)) && matches!(call.verb, Verb::Create | Verb::Put | Verb::Get);
+        let is_stored =
+            !matches!(call.to, Place::Mirror(_)) && matches!(call.verb, Verb::Create | Verb::Put | Verb::Get);
         // A fork is the archive's fault, so it is not the mirrors' turn to forget.
         let may_forget = is_stored && (operation != Operation::Repair || call.to == Place::Archive);
-        let counts = call.verb != Verb::Beat && (fate != Fate::Damages || may_forget) && (call.is_write() || !is_of_writes(fate));
+        let counts = call.verb != Verb::Beat
+            && (fate != Fate::Damages || may_forget)
+            && (call.is_write() || !is_of_writes(fate));
         (counts && counted.fetch_add(1, Relaxed) == nth).then_some(fate)
     });
     count
@@ -51,7 +54,9 @@ async fn run(operation: Operation, nth: usize, fate: Fate) -> bool {
             stage.accept_one(&leader).await;
             until_whole(&stage).await;
             // The leader's last entry is in the archive, and only on the successor's mirror.
-            stage.doom(&leader, Fate::Fails, |call| call.is_write() && matches!(call.to, Place::Disk(_) | Place::Mirror(2)));
+            stage.doom(&leader, Fate::Fails, |call| {
+                call.is_write() && matches!(call.to, Place::Disk(_) | Place::Mirror(2))
+            });
             stage.begin_change(&leader).await;
             stage.stop(0);
             let (calls, successor) = (doom_call(&stage, operation, nth, fate), stage.coordinator(2).unwrap());
@@ -86,7 +91,8 @@ async fn restore(nth: usize, fate: Fate) -> (Stage, usize) {
 
     let restore = Command::Restore { from: Some(backup), last_ids: stage.referee.last_ids() };
     let calls = doom_call(&stage, Operation::Restore, nth, fate);
-    let first = timeout(OPERATION_MAX, restore.clone().run(&stage, stage.all())).await.expect("NO RECOVERY: the restore hangs");
+    let first =
+        timeout(OPERATION_MAX, restore.clone().run(&stage, stage.all())).await.expect("NO RECOVERY: the restore hangs");
     let calls = calls.load(Relaxed);
     let restored = match first {
         Some(Ok(restored)) => restored,
@@ -98,7 +104,7 @@ async fn restore(nth: usize, fate: Fate) -> (Stage, usize) {
     let restored = restored.unwrap();
     assert!(restored.follows(&least), "LOST: the restore gave up {}", least.mark);
     assert_eq!(restored.state.waiting().count(), 1, "LOST: the restore gave up the waiting batch");
-    assert!(stored::restore_in_label(&stage.archive.snapshot()).is_some() || fate == Fate::Damages);
+
     (stage, calls)
 }
 

@@ -10,11 +10,14 @@
 mod clients;
 mod cluster;
 mod dice;
+mod each_call;
 mod faults;
 mod network;
 mod operator;
 mod referee;
 mod runner;
+mod schedules;
+mod stage;
 mod stored;
 mod story;
 mod whole;

@@ -133,6 +133,8 @@ pub enum Fate {
     LandsLate,
     LandsTwice,
 
+    /// The object that it reads or writes is damaged in the store.
+    Damages,
     /// A `create` succeeds, whether or not its name is taken.
     AlsoWins,
     PausesBefore,
@@ -286,6 +288,12 @@ impl Link {
             Some(Fate::AlsoWins) => {
                 self.land(&Call { verb: Verb::Put, ..call.clone() }).await.map(|_| Answer::Created(true))
             }
+            Some(Fate::Damages) => {
+                self.damage(name).await;
+                let answer = self.land(&call).await;
+                self.damage(name).await;
+                answer
+            }
             _ => self.land(&call).await,
         };
         match fate {
@@ -342,6 +350,14 @@ impl Link {
             self.network.trace(format_args!("    {call}: {result}"));
         }
         answer
+    }
+
+    async fn damage(&self, name: &str) {
+        if let Some(memory) = &self.memory
+            && let Ok(Some(object)) = memory.get(name).await
+        {
+            memory.put(name, object.slice(..object.len() / 2)).await.expect("memory never fails");
+        }
     }
 
     async fn ask_mirror(&self, request: Bytes) -> Result<Bytes, Fault> {

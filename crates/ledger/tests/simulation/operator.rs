@@ -41,6 +41,9 @@ impl Command {
     /// holds the entry at which a backup or a restore ends.
     pub fn start(self, cluster: &Rc<Cluster>, stopped: Vec<u8>) -> JoinHandle<Option<Result<Option<Rc<Told>>>>> {
         let (shared, process) = (cluster.clone(), cluster.command());
+        if matches!(self, Command::Repair) {
+            cluster.referee.expect_repairs();
+        }
         cluster.trace(format_args!("p{} is the command {}", process.id, self.name()));
         cluster.spawn(&process.clone(), async move {
             let copies = shared.copies(&process, stopped).await;

@@ -33,9 +33,9 @@ impl Told {
         self.chain().take_while(|told| told.mark.position >= other.mark.position).any(|told| told.mark == other.mark)
     }
 
-    /// The era of the last restore on its chain.
+    /// The epoch of the last restore on its chain, which is later for a later restore.
     pub fn restored(&self) -> u64 {
-        self.state.restores().last().map_or(0, |restore| restore.era)
+        self.state.restore_epoch()
     }
 
     pub fn earlier(&self, subjects: &[Subject]) -> Earlier {
@@ -67,6 +67,8 @@ struct Heard {
     is_lost: bool,
     /// Twins may write the same entry, and each then takes its changes for its own.
     has_twins: bool,
+    /// Whether the archive has had a fault, or an operator has begun an era.
+    may_repair: bool,
 }
 
 pub struct Referee {
@@ -91,6 +93,17 @@ impl Referee {
 
     pub fn set_lost(&self, is_lost: bool) {
         self.heard.borrow_mut().is_lost = is_lost;
+    }
+
+    pub fn expect_repairs(&self) {
+        self.heard.borrow_mut().may_repair = true;
+    }
+
+    /// An operator has given a restore these ids, which are too low. No system can keep the later ones from being given again.
+    pub fn forget_ids_after(&self, last_ids: &LastIds) {
+        let mut heard = self.heard.borrow_mut();
+        heard.batches.retain(|(queue, id), _| *id <= last_ids.get(queue));
+        heard.outcomes.retain(|(queue, id), _| *id <= last_ids.get(queue));
     }
 
     pub fn expect_twins(&self) {
@@ -201,6 +214,7 @@ impl Heard {
                 self.cancelled.insert((queue.clone(), *id));
             }
             Edit::Publish { queue, id, outcome, .. } => self.judge_outcome((queue.clone(), *id), outcome.clone()),
+            Edit::Gap(None) => assert!(self.may_repair, "NEEDLESS REPAIR: the archive has had no fault"),
             Edit::Found { queue, id, batch, outcome } => {
                 let given = self.batches.get(&(queue.clone(), *id)).zip(*batch);
                 assert!(

@@ -36,9 +36,10 @@ impl Stage {
     async fn go_on(&self, meanwhile: Meanwhile, earlier: &[Objects]) {
         match meanwhile {
             Meanwhile::Repair => drop(Command::Repair.run(self, self.all()).await),
-            Meanwhile::Restore => drop(self.restore(earlier, self.referee.last_ids()).await),
+            Meanwhile::Restore => self.restore(earlier, self.referee.last_ids()).await,
             Meanwhile::PacksThatTheArchiveRefuses => {
-                let is_refused = |call: &Call| call.to == Place::Archive && call.is_write() && call.name.starts_with(PACKS);
+                let is_refused =
+                    |call: &Call| call.to == Place::Archive && call.is_write() && call.name.starts_with(PACKS);
                 self.network.rule(move |call| is_refused(call).then_some(Fate::Fails));
             }
             Meanwhile::Term | Meanwhile::Packs => {}
@@ -183,8 +184,7 @@ fn mirrors_refuse_an_entry_whose_parent_has_a_rival() {
         let bid = stage.begin(&sleeper, async |user| user.bid().await.map(drop)).await;
         stage.blind(&sleeper);
         stage.archive.replace(before);
-        let successor = stage.start(0);
-        successor.ledger.mirror();
+        stage.start(0);
         stage.lead(1).await.term.take();
         moment().await;
         stage.archive.replace(with_loser);
@@ -199,7 +199,8 @@ fn mirrors_refuse_an_entry_of_a_closed_era() {
     play(async || {
         let (stage, sleeper) = Stage::new(3, 3).await;
         stage.blind(&sleeper);
-        let (before, gate) = (stage.archive.snapshot(), stage.doom(&sleeper, Fate::Stalls, |call| call.verb == Verb::Append));
+        let (before, gate) =
+            (stage.archive.snapshot(), stage.doom(&sleeper, Fate::Stalls, |call| call.verb == Verb::Append));
         let change = stage.begin_change(&sleeper).await;
         stage.archive.replace(before);
         Command::Repair.run(&stage, Vec::new()).await.unwrap().unwrap();
@@ -323,7 +324,9 @@ fn a_body_that_only_one_group_has_is_not_accepted() {
     for (refusing, other) in [(Place::Archive, 1), (Place::Disk(0), 0)] {
         play(async || {
             let (stage, leader) = Stage::new(1, 1).await;
-            stage.doom(&leader, Fate::Fails, move |call| call.to == refusing && call.is_write() && call.name.starts_with(BODIES));
+            stage.doom(&leader, Fate::Fails, move |call| {
+                call.to == refusing && call.is_write() && call.name.starts_with(BODIES)
+            });
             let user = stage.user(&leader);
             let reply = user.send(&leader.term().unwrap(), user.new_batch(QUEUE)).await;
             let mut objects = stage.stores()[other].snapshot();

@@ -44,7 +44,9 @@ pub async fn rest() {
 impl Stage {
     /// Whole copies, and coordinator 0 as the leader. No call takes any time.
     pub async fn new(hosts: u8, mirrors: u8) -> (Stage, Rc<Coordinator>) {
-        let stage = Stage(Cluster::new(Dice::new(0), Shape { hosts, mirrors, pack_entries: PACK_ENTRIES, latency_ms_max: 0 }).await);
+        let stage = Stage(
+            Cluster::new(Dice::new(0), Shape { hosts, mirrors, pack_entries: PACK_ENTRIES, latency_ms_max: 0 }).await,
+        );
         stage.start_all().await;
         let leader = stage.lead(0).await;
         stage.prove_one(&leader).await;
@@ -91,7 +93,8 @@ impl Stage {
         work: impl AsyncFnOnce(User) -> T + 'static,
     ) -> JoinHandle<Option<T>> {
         let (cluster, own) = (self.0.clone(), coordinator.clone());
-        let task = self.spawn(&coordinator.process, async move { work(User { cluster: &cluster, coordinator: &own }).await });
+        let task =
+            self.spawn(&coordinator.process, async move { work(User { cluster: &cluster, coordinator: &own }).await });
         moment().await;
         task
     }
@@ -103,7 +106,12 @@ impl Stage {
     }
 
     /// Gives this fate to each such call of this coordinator, until the gate is opened.
-    pub fn doom(&self, coordinator: &Coordinator, fate: Fate, is_meant: impl Fn(&Call) -> bool + Send + 'static) -> Gate {
+    pub fn doom(
+        &self,
+        coordinator: &Coordinator,
+        fate: Fate,
+        is_meant: impl Fn(&Call) -> bool + Send + 'static,
+    ) -> Gate {
         let id = coordinator.process.id;
         self.network.rule(move |call| (call.from.id == id && is_meant(call)).then_some(fate))
     }
@@ -113,7 +121,11 @@ impl Stage {
         let (id, own) = (coordinator.process.id, Place::Mirror(coordinator.number));
         let is_shared = self.shape.hosts > 1;
         self.network.rule(move |call| {
-            let is_cut = if call.from.id == id { matches!(call.verb, Verb::List | Verb::Beat) } else { is_shared && call.to == own };
+            let is_cut = if call.from.id == id {
+                matches!(call.verb, Verb::List | Verb::Beat)
+            } else {
+                is_shared && call.to == own
+            };
             is_cut.then_some(Fate::Fails)
         });
     }

@@ -68,6 +68,9 @@ impl Story {
         for _ in (0..dice.number(1..=3)).filter(|_| turn != Turn::Nobody) {
             kinds.push(dice.one_of([Fault::GoBack, dice.one_of(Fault::FORGETFUL), dice.one_of(Fault::FORGETFUL)]));
         }
+        if turn == Turn::Archive {
+            cluster.referee.expect_repairs();
+        }
         cluster.trace(format_args!("ROUND in the turn of {turn:?}, with {kinds:?}"));
         cluster.is_busy.set(true);
         let (end, gap_ms_max) = (Instant::now() + dice.millis(1000..=4000), dice.one_of([150, 400, 800]));

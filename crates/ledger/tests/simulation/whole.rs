@@ -43,7 +43,8 @@ fn require(holds: bool, lack: impl FnOnce() -> String) -> Result<(), String> {
 }
 
 fn lack_of_heading(objects: &Objects, head: &Told) -> Result<(), String> {
-    require(stored::restore_in_label(objects) == Some(head.restored()), || format!("lacks the right {LABEL}"))?;
+    let restored = head.state.restores().last().map_or(0, |restore| restore.era);
+    require(stored::restore_in_label(objects) == Some(restored), || format!("lacks the right {LABEL}"))?;
     let markers = BTreeSet::from_iter(objects.keys().filter_map(|name| name.strip_prefix(ERAS)?.parse::<u64>().ok()));
     let era = head.mark.position.era;
     require(markers.last().is_none_or(|&last| last <= era), || format!("has the markers {markers:?} in era {era}"))?;
