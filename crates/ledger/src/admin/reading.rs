@@ -15,7 +15,7 @@ use crate::copying::Bounded;
 use crate::entry::{Entry, Mark};
 use crate::error::{Error, Result};
 use crate::label::{self, Label};
-use crate::layout;
+use crate::layout::{self, Position};
 use crate::quorum::MirrorSet;
 use crate::sources::Sources;
 
@@ -97,7 +97,7 @@ impl Reading {
         let read = Vec::from_iter(self.pool.entries.values().cloned());
         let pack_ends = self.pool.packs.keys().map(|first| first.plus(pack_entries - 1));
         let positions = BTreeSet::from_iter(self.pool.entries.keys().map(|mark| mark.position).chain(pack_ends));
-        let mut holes = BTreeSet::new();
+        let (mut holes, mut lost_packs) = (BTreeSet::new(), Vec::new());
         for position in positions.into_iter().rev() {
             let (first, last) = (Mark { position, hash: [0; 32] }, Mark { position, hash: [0xff; 32] });
             let mut marks = Vec::from_iter(self.pool.entries.range(first..=last).map(|(&mark, _)| mark));
@@ -111,7 +111,9 @@ impl Reading {
                     continue;
                 }
                 match self.sources.trace(mark, &[], &read).await {
-                    Ok(chain) if chain.state().ledger() != self.ledger => {}
+                    Ok(chain)
+                        if chain.state().ledger() != self.ledger
+                            || self.lacks_pack(&chain, &mut lost_packs).await? => {}
                     Ok(chain) if at.is_some() => return Ok(chain),
                     Ok(chain) if Some(mark) == packed || self.may_keep(&chain, &confirmed) => {
                         return self.refuse_conflict(&chain, &confirmed).await.map(|()| chain);
@@ -127,6 +129,26 @@ impl Reading {
         Err(Error::Refused(format!(
             "{why}; give a backup with --from, or begin anew with `tutti ledger init --last-id`"
         )))
+    }
+
+    /// Whether the chain has a hole beneath its last state, as that of a mirror has which was still catching up. `known` has the
+    /// holes that have been found so far.
+    async fn lacks_pack(&self, chain: &Chain, known: &mut Vec<Position>) -> Result<bool> {
+        let mut next = chain.base_mark();
+        if known.iter().any(|&hole| chain.passes(hole) && next.is_some_and(|base| hole <= base.position)) {
+            return Ok(true);
+        }
+        while let Some(last) = next {
+            match self.sources.index_ending_in(last).await {
+                Ok(index) => next = index.parent,
+                Err(hole) if hole.miss.silence.is_some() => return Err(hole.into()),
+                Err(hole) => {
+                    known.push(hole.mark.position);
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// The entry, and those before it as far as the pool shows them.

@@ -154,13 +154,6 @@ async fn work_out(copies: &Copies, from: &[Arc<dyn Store>], wishes: &Wishes, is_
             needs.after
         )));
     }
-    let mut next = kept.base_mark();
-    while let Some(last) = next {
-        let advice = "give a backup that has it with --from, or begin anew with `tutti ledger init --last-id`";
-        let lacking = |_| Error::Refused(format!("no copy has the pack that ends at {}; {advice}", last.position));
-        next = reading.sources.index_ending_in(last).await.map_err(lacking)?.parent;
-    }
-
     let left = reading.left_behind(&kept).await?;
     let attested_ids = LastIds::from_iter(state.last_ids().iter().chain(left.attested_ids.iter()));
     let in_service =

@@ -12,10 +12,8 @@ use tutti_records::{
 };
 
 use crate::cluster::{Cluster, Coordinator};
-use crate::referee::Told;
+use crate::referee::{QUEUES, Told};
 
-/// The batches of the first form a chain of states.
-pub const QUEUES: [&str; 2] = ["chained", "plain"];
 const IDLE: Duration = Duration::from_millis(100);
 
 fn body_of(job: u64, bytes: u64) -> Bytes {

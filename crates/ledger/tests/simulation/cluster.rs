@@ -31,6 +31,7 @@ pub struct Shape {
     pub mirrors: u8,
     pub pack_entries: u64,
     pub latency_ms_max: u64,
+    pub has_mark_files: bool,
 }
 
 pub struct Coordinator {
@@ -56,6 +57,8 @@ pub struct Cluster {
     pub referee: Referee,
     pub archive: Arc<Memory>,
     pub disks: RefCell<Vec<Arc<Memory>>>,
+    /// The coordinators' mark files, which are never lost.
+    marks: Arc<Memory>,
     /// Twins are among them.
     coordinators: RefCell<Vec<Rc<Coordinator>>>,
     commands: RefCell<Vec<Arc<Process>>>,
@@ -80,6 +83,7 @@ impl Cluster {
             referee: Referee::new(network.clone()),
             network,
             archive: Arc::default(),
+            marks: Arc::default(),
             disks: RefCell::new((0..shape.hosts).map(|_| Arc::default()).collect()),
             coordinators: RefCell::default(),
             commands: RefCell::default(),
@@ -118,6 +122,8 @@ impl Cluster {
         let options = Options {
             number,
             name: format!("c{number}"),
+            mark: self.shape.has_mark_files.then(|| network.store(&process, Place::Apart, &self.marks)),
+            mark_name: format!("mark-{number}"),
             periods: PERIODS,
             pack_entries: self.shape.pack_entries,
             is_receipt_sound: Arc::new(|_, _, _, _| true),
@@ -245,7 +251,7 @@ impl Cluster {
     }
 
     pub fn backup_store(&self, process: &Arc<Process>, backup: &Arc<Memory>) -> Arc<dyn Store> {
-        self.network.store(process, Place::Backup, backup)
+        self.network.store(process, Place::Apart, backup)
     }
 
     /// Has the referee hear what each coordinator knows by now.

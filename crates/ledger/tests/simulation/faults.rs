@@ -95,7 +95,9 @@ impl Faults {
             }
             (Fault::Repair, _) => self.command(Command::Repair),
             (Fault::ChangeMirrors, _) => {
-                self.command(Command::Mirrors(dice.any((1..=cluster.shape.hosts).step_by(2)).expect("there is a host")))
+                let count = dice.any((1..=cluster.shape.hosts).step_by(2)).expect("there is a host");
+                let is_lost = turn == Turn::Mirrors && dice.percent(50);
+                self.command(if is_lost { Command::MirrorsLost(count) } else { Command::Mirrors(count) });
             }
             (Fault::Status, _) => self.command(Command::Status),
             (_, Turn::Nobody) => {}
@@ -154,7 +156,7 @@ impl Faults {
                 Place::Mirror(to) => inward && is_inside(to),
                 Place::Archive => archive && is_from_inside,
                 Place::Disk(_) => disk && is_from_inside,
-                Place::Backup => false,
+                Place::Apart => false,
             };
             is_cut.then_some(fate)
         };

@@ -61,6 +61,13 @@ impl Process {
         self.pauses.lock().iter().any(|gate| !gate.is_open())
     }
 
+    /// Never returns in a process that has died.
+    async fn next_step(&self) {
+        if self.running().await.is_err() {
+            std::future::pending().await
+        }
+    }
+
     async fn running(&self) -> Result<(), Fault> {
         let shut = || self.pauses.lock().iter().find(|gate| !gate.is_open()).cloned();
         while let Some(gate) = shut() {
@@ -73,7 +80,8 @@ impl Process {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Place {
     Archive,
-    Backup,
+    /// A backup, or a mark file.
+    Apart,
     /// A coordinator's disk, from that coordinator or from a command.
     Disk(u8),
     /// A running coordinator's mirror, from another process.
@@ -268,7 +276,7 @@ impl Link {
     async fn send(&self, verb: Verb, name: &str, bytes: Bytes) -> Result<Answer, Fault> {
         let (network, from) = (&self.network, &self.from);
         let call = Call { from: from.clone(), to: self.to, verb, name: name.into(), bytes };
-        from.running().await?;
+        from.next_step().await;
         let (fate, gate) = network.fate(&call);
         if let Some(fate) = fate.filter(|_| verb != Verb::Beat) {
             network.trace(format_args!("  {call}: {fate:?}"));
@@ -280,7 +288,7 @@ impl Link {
             _ => {}
         }
         network.travel(&call).await;
-        from.running().await?;
+        from.next_step().await;
         let answer = match fate {
             Some(Fate::Fails | Fate::LandsLate) => Err(down()),
             Some(Fate::Full) => Err(Fault::Full),
@@ -303,7 +311,7 @@ impl Link {
             _ => {}
         }
         network.travel(&call).await;
-        from.running().await?;
+        from.next_step().await;
         if fate == Some(Fate::LosesAnswer) { Err(down()) } else { answer }
     }
 

@@ -12,9 +12,9 @@ use tutti_ledger::{Copies, Result};
 use tutti_records::LastIds;
 use tutti_store::{Memory, Store};
 
-use crate::clients::{self, QUEUES, User};
+use crate::clients::{self, User};
 use crate::cluster::Cluster;
-use crate::referee::Told;
+use crate::referee::{QUEUES, Told};
 use crate::stored::{self, LABEL, LOG};
 use crate::whole;
 
@@ -29,11 +29,16 @@ const START_MS: u64 = 1_000_000;
 pub enum Command {
     Repair,
     Mirrors(u8),
+    /// With `--lost`, which makes the mirrors forget.
+    MirrorsLost(u8),
     NewArchive,
     Status,
     Backup(Arc<Memory>),
     AddAbandoned(Arc<Memory>),
-    Restore { from: Option<Arc<Memory>>, last_ids: LastIds },
+    Restore {
+        from: Option<Arc<Memory>>,
+        last_ids: LastIds,
+    },
 }
 
 impl Command {
@@ -62,6 +67,7 @@ impl Command {
         match self {
             Command::Repair => "repair".into(),
             Command::Mirrors(count) => format!("mirrors {count}"),
+            Command::MirrorsLost(count) => format!("mirrors {count} --lost"),
             Command::NewArchive => "init --new-archive".into(),
             Command::Status => "status".into(),
             Command::Backup(_) => "backup".into(),
@@ -79,6 +85,9 @@ impl Command {
         let view = match self {
             Command::Repair => admin::repair(copies).await.map(|_| None),
             Command::Mirrors(count) => admin::set_mirrors(copies, count).await.map(|()| None),
+            Command::MirrorsLost(count) => {
+                admin::set_mirrors(&copies.clone().with_lost_mirrors(), count).await.map(|()| None)
+            }
             Command::NewArchive => admin::new_archive(copies).await.map(|_| None),
             Command::Status => admin::status(copies).await.map(|status| status.view),
             Command::Backup(out) => admin::backup(copies, reach(&out)).await.map(Some),

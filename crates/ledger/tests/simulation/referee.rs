@@ -15,6 +15,9 @@ use tutti_records::{
 use crate::network::Network;
 use crate::stored::Mark;
 
+/// The batches of the first form a chain of states.
+pub const QUEUES: [&str; 2] = ["chained", "plain"];
+
 /// An entry of which a client may have heard, with the state after it.
 pub struct Told {
     pub mark: Mark,
@@ -106,6 +109,10 @@ impl Referee {
         heard.outcomes.retain(|(queue, id), _| *id <= last_ids.get(queue));
     }
 
+    pub fn has_twins(&self) -> bool {
+        self.heard.borrow().has_twins
+    }
+
     pub fn expect_twins(&self) {
         self.heard.borrow_mut().has_twins = true;
     }
@@ -117,7 +124,9 @@ impl Referee {
 
     /// The ids that a client has, or may still get from an entry that is on its way.
     pub fn last_ids(&self) -> LastIds {
-        self.network.written.lock().entries.values().flat_map(|entry| &entry.edits).flat_map(Edit::last_ids).collect()
+        let written = self.network.written.lock();
+        let given = written.entries.values().flat_map(|entry| &entry.edits).flat_map(Edit::last_ids);
+        given.chain(QUEUES.map(|queue| (queue.into(), 0))).collect()
     }
 
     /// Somebody takes this view to be confirmed.
@@ -179,7 +188,7 @@ impl Referee {
         let last = self.hear(view);
         let floor = floor.filter(|floor| floor.restored() >= last.restored());
         let is_since = |told: &Told| floor.as_ref().is_none_or(|floor| told.mark.position > floor.mark.position);
-        let has_twins = self.heard.borrow().has_twins;
+        let has_twins = self.has_twins();
         let gets_reply = |state: &State, earlier: &Earlier, next: &[Edit], is_since: bool| {
             let (edits, decided) = decide(state, earlier, request.clone());
             decided == *reply && next.starts_with(&edits) && (is_since || !edits.is_empty())

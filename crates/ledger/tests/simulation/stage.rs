@@ -10,11 +10,12 @@ use tokio::time::sleep;
 use tutti_records::{BatchId, Reply, Request};
 use tutti_store::Memory;
 
-use crate::clients::{self, QUEUES, User};
+use crate::clients::{self, User};
 use crate::cluster::{Cluster, Coordinator, Shape};
 use crate::dice::Dice;
 use crate::network::{Call, Fate, Gate, Place, Verb};
 use crate::operator::{heal, try_serving, until, until_whole};
+use crate::referee::QUEUES;
 use crate::stored::Objects;
 use crate::whole;
 
@@ -45,7 +46,11 @@ impl Stage {
     /// Whole copies, and coordinator 0 as the leader. No call takes any time.
     pub async fn new(hosts: u8, mirrors: u8) -> (Stage, Rc<Coordinator>) {
         let stage = Stage(
-            Cluster::new(Dice::new(0), Shape { hosts, mirrors, pack_entries: PACK_ENTRIES, latency_ms_max: 0 }).await,
+            Cluster::new(
+                Dice::new(0),
+                Shape { hosts, mirrors, pack_entries: PACK_ENTRIES, latency_ms_max: 0, has_mark_files: false },
+            )
+            .await,
         );
         stage.start_all().await;
         let leader = stage.lead(0).await;

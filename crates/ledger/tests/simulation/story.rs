@@ -7,12 +7,12 @@ use std::time::Duration;
 use tokio::time::{Instant, sleep};
 use tutti_store::Memory;
 
-use crate::clients::{QUEUES, revive};
+use crate::clients::revive;
 use crate::cluster::{Cluster, Shape};
 use crate::dice::Dice;
 use crate::faults::{Fault, Faults, Turn};
 use crate::operator::{self, Command, heal, until, until_whole};
-use crate::referee::Told;
+use crate::referee::{QUEUES, Told};
 use crate::stored::{self, Objects};
 use crate::whole;
 
@@ -34,6 +34,7 @@ pub async fn run(seed: u64) -> Rc<Cluster> {
         mirrors,
         pack_entries: dice.one_of([2, 3, 4, 8, 8, 16, 32]),
         latency_ms_max: dice.one_of([1, 3, 8]),
+        has_mark_files: dice.percent(25),
     };
     let cluster = Cluster::new(dice, shape).await;
     cluster.has_cancels.set(cluster.dice().percent(50));
@@ -106,11 +107,16 @@ impl Story {
         }
     }
 
-    /// These two halts say that confirmed entries are lost, which inside the fault model is never so.
-    fn check_halts(&self) {
-        for halt in self.cluster.running().iter().filter_map(|coordinator| coordinator.ledger.health().halt) {
-            assert!(!halt.contains("two histories") && !halt.contains("no longer has"), "NEEDLESS HALT: {halt}");
+    /// A halt tells the operator that entries are lost. One group can cause only this one: a slot of the open era is taken, and is
+    /// sound nowhere. Returns whether there is that halt.
+    fn check_halts(&self) -> bool {
+        let halts =
+            Vec::from_iter(self.cluster.running().iter().filter_map(|coordinator| coordinator.ledger.health().halt));
+        for halt in &halts {
+            let is_allowed = self.faults.has_damaged_last_copy.get() && halt.contains("is damaged in every copy");
+            assert!(is_allowed, "NEEDLESS HALT: {halt}");
         }
+        !halts.is_empty()
     }
 
     async fn recover(&mut self) {
@@ -118,12 +124,7 @@ impl Story {
         let began = Instant::now();
         until(cluster, async || {
             operator::refill_archive(cluster).await?;
-            // The one halt that a single group can cause: a slot of the open era is taken, and is sound nowhere.
-            let is_halted = |halt: String| halt.contains("is damaged in every copy");
-            if self.faults.has_damaged_last_copy.get()
-                && began.elapsed() > Duration::from_secs(2)
-                && cluster.running().iter().any(|coordinator| coordinator.ledger.health().halt.is_some_and(is_halted))
-            {
+            if began.elapsed() > Duration::from_secs(5) && self.check_halts() {
                 let head = cluster.referee.head();
                 let restored = self.restore(None).await;
                 assert!(

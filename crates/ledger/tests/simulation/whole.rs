@@ -90,6 +90,8 @@ fn lack_of_bodies(objects: &Objects, state: &State, cluster: &Cluster) -> Result
     let mut waiting = state.waiting().flat_map(|(.., body)| written.body(body));
     waiting.try_for_each(|(name, object)| require(objects.get(name) == Some(object), || format!("lacks {name}")))?;
     let is_waiting = |upload| state.waiting().any(|(.., body)| body.upload == upload);
-    let left_over = objects.keys().find(|name| stored::upload_of(name).is_some_and(|upload| !is_waiting(upload)));
+    // A leader knows nothing of its twin's uploads, which only a later `Drop` or `Term` condemns.
+    let is_left_over = |upload| if cluster.referee.has_twins() { state.condemns(upload) } else { !is_waiting(upload) };
+    let left_over = objects.keys().find(|name| stored::upload_of(name).is_some_and(is_left_over));
     left_over.map_or(Ok(()), |name| Err(format!("still has {name}, on which no batch waits")))
 }
