@@ -154,8 +154,12 @@ impl<'a> Copying<'a> {
             if is_listed && index < trusted {
                 continue;
             }
-            // The copy may have made the next pack already.
-            if !is_listed && self.chain.entries.len() - index > self.sources.pack_entries as usize {
+            // The copy may have made the next pack already. A pack that ends in abandoned entries is not kept whole.
+            let pack_entries = self.sources.pack_entries;
+            if !is_listed
+                && self.chain.entries.len() - index > pack_entries as usize
+                && self.chain.passes(pack.plus(pack_entries - 1))
+            {
                 if index_read.as_ref().is_none_or(|(read, _)| *read != pack) {
                     index_read = Some((pack, Index::get(&*self.target, pack).await?));
                 }
@@ -179,7 +183,11 @@ impl<'a> Copying<'a> {
         match Slot::get(target, position).await? {
             Taken::By { slot: held, was_mended: false } if held.entry.mark == slot.entry.mark => {}
             Taken::By { slot: held, .. } if held.entry.mark != slot.entry.mark && position.era >= self.open_era => {
-                return Ok(Filled::Forked);
+                // A late write into a freed slot is no fork, since the index hides it.
+                let index = Index::get(target, position.pack(self.sources.pack_entries)).await?;
+                if !index.is_some_and(|index| index.has(slot.entry.mark)) {
+                    return Ok(Filled::Forked);
+                }
             }
             Taken::By { .. } | Taken::Damaged => replace(target, &position.name(), slot.object()).await?,
             Taken::Free if target.create(&position.name(), slot.object()).await? => {}

@@ -157,7 +157,8 @@ impl Survey {
             Err(error) => Err(error),
         };
         let is_heard = |needs: Needs| needs.is_met_by(self.mirrors.keys().copied().collect());
-        match (findings, log.chain().map(|chain| chain.tip.needs)) {
+        let named = (!self.silent.is_empty()).then(|| Needs::most_of((self.mirrors.len() + self.silent.len()) as u8));
+        match (findings, log.chain().map(|chain| chain.tip.needs).or(named)) {
             (Err(Error::Halted(_)), Some(needs)) if !is_heard(needs) => Err(self.too_few(needs)),
             (findings, _) => findings,
         }

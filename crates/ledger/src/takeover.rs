@@ -70,6 +70,12 @@ impl Takeover<'_> {
         if self.fill_archive(&survey, head, head.position().era).await? == Filled::Forked {
             return Ok(Bid::Forked);
         }
+        // Mirrors that answer but take nothing would let each bid add a `Term`, and every survey would read them all. So a bidder
+        // first finishes the last of several, just as its writer would.
+        let confirmed = self.log.chain().map(|chain| chain.position());
+        if head.entries.iter().rev().take_while(|it| !it.attests && Some(it.position()) > confirmed).count() > 1 {
+            self.append(&survey, head).await?;
+        }
         let appender = self.append(&survey, &chain).await?;
         Ok(Bid::Won(chain, appender))
     }
