@@ -117,7 +117,7 @@ impl Call {
 
     /// Whether this is step 1 of an append, or a copy of an entry into the archive.
     pub fn fills_slot(&self) -> bool {
-        self.to == Place::Archive && self.verb == Verb::Create && self.name.starts_with(LOG)
+        self.to == Place::Archive && matches!(self.verb, Verb::Create | Verb::Put) && self.name.starts_with(LOG)
     }
 }
 

@@ -89,6 +89,11 @@ impl Referee {
         self.heard.borrow().heads.values().next_back().cloned()
     }
 
+    /// The last entry before the next restore after this one.
+    pub fn head_at(&self, restored: u64) -> Rc<Told> {
+        self.heard.borrow().heads[&restored].clone()
+    }
+
     /// What an answer must include, if it is asked for now.
     pub fn floor(&self) -> Option<Rc<Told>> {
         self.head().filter(|_| !self.heard.borrow().is_lost)

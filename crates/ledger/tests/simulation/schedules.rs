@@ -110,6 +110,43 @@ fn a_writer_that_stalls_before_step_1_confirms_nothing_though_its_mirror_has_for
     }
 }
 
+/// A restore takes what most mirrors hold to be confirmed.
+#[test]
+fn an_entry_in_a_freed_slot_reaches_no_mirror() {
+    play(async || {
+        let (stage, sleeper) = Stage::new(1, 1).await;
+        let (earlier, term) = (stage.archive.snapshot(), sleeper.term().unwrap());
+        stage.leave_behind(&sleeper);
+        let gate = stage.doom(&sleeper, Fate::Stalls, Call::fills_slot);
+        let batch = stage.begin(&sleeper, async move |user| user.send(&term, user.new_batch(QUEUE)).await).await;
+        stage.go_on(Meanwhile::Packs, &[]).await;
+        gate.open();
+        batch.await.unwrap().unwrap().unwrap_err();
+        stage.kill(&sleeper);
+        stage.restore(&[earlier, sleeper.disk.snapshot()], stage.referee.last_ids()).await;
+        stage.finish().await;
+    });
+}
+
+/// Every survey reads each entry that nothing attests.
+#[test]
+fn bids_that_the_mirrors_do_not_take_leave_few_entries() {
+    play(async || {
+        let (stage, leader) = Stage::new(3, 3).await;
+        let slots = || stage.archive.snapshot().keys().filter(|name| name.starts_with(LOG)).count();
+        let before = slots();
+        leader.term.take();
+        stage
+            .network
+            .rule(|call| (matches!(call.to, Place::Disk(_)) && call.verb == Verb::Create).then_some(Fate::Full));
+        for _ in 0..20 {
+            stage.user(&leader).bid().await.map(drop).unwrap_err();
+        }
+        assert!(slots() <= before + 2, "the archive has {} slots, and had {before}", slots());
+        stage.finish().await;
+    });
+}
+
 #[test]
 fn a_reader_whose_mirror_has_forgotten_is_never_stale() {
     use Meanwhile::*;
@@ -179,12 +216,13 @@ fn mirrors_refuse_an_entry_whose_parent_has_a_rival() {
         let (stage, leader) = Stage::new(3, 3).await;
         stage.referee.expect_repairs();
         let (before, sleeper) = (stage.archive.snapshot(), stage.coordinator(2).unwrap());
-        stage.crash_in_step_1(&leader).await;
+        stage.doom(&leader, Fate::StallsAnswer, Call::fills_slot);
+        stage.begin_change(&leader).await;
+        leader.term().unwrap().resign().await;
         let (with_loser, gate) = (stage.archive.snapshot(), stage.doom(&sleeper, Fate::Stalls, Call::fills_slot));
         let bid = stage.begin(&sleeper, async |user| user.bid().await.map(drop)).await;
         stage.blind(&sleeper);
         stage.archive.replace(before);
-        stage.start(0);
         stage.lead(1).await.term.take();
         moment().await;
         stage.archive.replace(with_loser);

@@ -50,6 +50,8 @@ pub async fn run(seed: u64) -> Rc<Cluster> {
     for round in 0..cluster.dice().one_of([1, 2, 2, 3]) {
         if round > 0 && cluster.dice().percent(40) {
             story.lose_both_groups().await;
+        } else if cluster.dice().percent(5) {
+            story.restore_needlessly().await;
         } else {
             let turn =
                 cluster.dice().one_of([Turn::Nobody, Turn::Archive, Turn::Archive, Turn::Mirrors, Turn::Mirrors]);
@@ -148,6 +150,31 @@ impl Story {
             restored.map(|told| told.expect("a restore has an end")).map_err(|error| format!("no restore: {error}"))
         })
         .await
+    }
+
+    /// Nothing is lost, and the leader serves until the restore's labels stop it. So the restore must keep everything.
+    async fn restore_needlessly(&self) {
+        let (cluster, dice) = (&self.cluster, self.cluster.dice());
+        cluster.trace(format_args!("ROUND with a restore beside a leader"));
+        cluster.is_busy.set(true);
+        sleep(dice.millis(100..=1000)).await;
+        let (head, last_ids) = (cluster.referee.head().expect("the cluster serves"), cluster.referee.last_ids());
+        let last_ids = last_ids.iter().map(|(queue, id)| (queue, id + 5)).collect();
+        let restored = match (Command::Restore { from: None, last_ids }).run(cluster, Vec::new()).await {
+            Some(Ok(Some(restored))) => restored,
+            _ => {
+                cluster.is_busy.set(false);
+                self.restore(None).await
+            }
+        };
+        let last = cluster.referee.head_at(head.restored());
+        assert!(
+            restored.follows(&last),
+            "LOST: the restore at {} gave up {}, which every copy held",
+            restored.mark,
+            last.mark
+        );
+        heal(cluster).await;
     }
 
     async fn lose_both_groups(&mut self) {
