@@ -12,6 +12,7 @@ mod cluster;
 mod dice;
 mod each_call;
 mod faults;
+mod findings;
 mod network;
 mod operator;
 mod referee;
@@ -46,6 +47,18 @@ fn check(seeds: std::ops::Range<u64>) {
 #[test]
 fn the_first_seeds_keep_every_promise() {
     check(0..250);
+}
+
+#[test]
+fn the_next_seeds_keep_every_promise() {
+    check(250..500);
+}
+
+#[test]
+fn the_seeds_that_have_found_bugs_keep_every_promise() {
+    for seed in findings::SEEDS {
+        run_seed(seed).unwrap_or_else(|verdict| panic!("seed {seed}: {verdict}"));
+    }
 }
 
 #[test]

@@ -151,6 +151,7 @@ pub enum Fate {
     CrashesAfter,
 }
 
+type Answering = (Arc<Process>, Arc<dyn Endpoint>);
 type Rule = Box<dyn FnMut(&Call) -> Option<Fate> + Send>;
 
 #[derive(Clone)]
@@ -165,7 +166,7 @@ pub struct Network {
     pub dice: Dice,
     pub written: Mutex<Written>,
     /// The mirror that answers under each number.
-    pub mirrors: Mutex<BTreeMap<u8, (Arc<Process>, Arc<dyn Endpoint>)>>,
+    pub mirrors: Mutex<BTreeMap<u8, Answering>>,
     /// Each holds until its gate opens. The first that gives a fate counts.
     rules: Mutex<Vec<(Rule, Gate)>>,
     /// Each call that has left its caller behind holds a clone, and never lands once that is open.

@@ -41,7 +41,16 @@ impl Told {
         self.state.restore_epoch()
     }
 
+    /// After a restore, an idempotency key comes with its id's outcome.
     pub fn earlier(&self, subjects: &[Subject]) -> Earlier {
+        let mut earlier = self.look_up(subjects);
+        if self.restored() > 0 {
+            earlier.0.extend(self.look_up(&earlier.outcomes_of_keys()).0);
+        }
+        earlier
+    }
+
+    fn look_up(&self, subjects: &[Subject]) -> Earlier {
         let mut earlier = Earlier::default();
         for edit in self.chain().take_while(|_| !subjects.is_empty()).flat_map(|told| told.edits.iter().rev()) {
             for subject in edit.subjects().into_iter().filter(|subject| subjects.contains(subject)) {
@@ -240,7 +249,13 @@ impl Heard {
             _ => {}
         }
         let keys = Vec::from_iter(edit.subjects().into_iter().filter(|subject| matches!(subject, Subject::Key { .. })));
-        assert!(parent.is_none_or(|parent| parent.earlier(&keys).0.is_empty()), "KEY SAVED TWICE by {edit:?}");
+        // Only the key of a lost batch is free again.
+        for (queue, id) in
+            parent.iter().flat_map(|parent| parent.look_up(&keys).0.into_values()).flat_map(|it| it.last_ids())
+        {
+            let is_lost = parent.and_then(|parent| parent.outcome(&queue, id)).is_some_and(|it| it.is_lost());
+            assert!(is_lost, "KEY SAVED TWICE: for {id} of {queue}, and by {edit:?}");
+        }
     }
 
     fn judge_outcome(&mut self, id: Id, outcome: Outcome) {

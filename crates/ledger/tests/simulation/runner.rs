@@ -61,6 +61,11 @@ pub fn simulate<T>(run: impl AsyncFnOnce() -> T) -> Result<T, String> {
     }
 }
 
+/// Runs a script, and panics with the referee's finding.
+pub fn play(script: impl AsyncFnOnce()) {
+    simulate(script).unwrap_or_else(|verdict| panic!("{verdict}"));
+}
+
 /// How many edits of each kind clients have heard of.
 pub type Tally = BTreeMap<&'static str, u64>;
 

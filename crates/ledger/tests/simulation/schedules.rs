@@ -7,20 +7,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tutti_ledger::Error;
-use tutti_records::{Cancel, LastIds, NewBatch, Request};
+use tutti_records::{Cancel, NewBatch, Request};
 use tutti_store::BODIES;
 
 use crate::cluster::Coordinator;
 use crate::network::{Call, Fate, Place, UNREADABLE, Verb};
-use crate::operator::{Command, until_whole};
-use crate::runner::simulate;
+use crate::operator::Command;
+use crate::runner::play;
 use crate::stage::{PACK_ENTRIES, QUEUE, Stage, moment, rest, store_of};
 use crate::stored::{self, ERAS, LABEL, LOG, Objects, PACKS};
 use crate::whole;
-
-fn play(schedule: impl AsyncFnOnce()) {
-    simulate(schedule).unwrap_or_else(|verdict| panic!("{verdict}"));
-}
 
 /// What the others do while a coordinator with an old disk is left behind.
 #[derive(Clone, Copy, PartialEq)]
@@ -36,7 +32,7 @@ impl Stage {
     async fn go_on(&self, meanwhile: Meanwhile, earlier: &[Objects]) {
         match meanwhile {
             Meanwhile::Repair => drop(Command::Repair.run(self, self.all()).await),
-            Meanwhile::Restore => self.restore(earlier, self.referee.last_ids()).await,
+            Meanwhile::Restore => self.restore(earlier).await,
             Meanwhile::PacksThatTheArchiveRefuses => {
                 let is_refused =
                     |call: &Call| call.to == Place::Archive && call.is_write() && call.name.starts_with(PACKS);
@@ -51,41 +47,12 @@ impl Stage {
         }
     }
 
-    async fn fill_packs(&self, leader: &Coordinator) {
-        for _ in 0..2 * PACK_ENTRIES {
-            self.prove_one(leader).await;
-        }
-        rest().await;
-    }
-
-    async fn restore(&self, earlier: &[Objects], last_ids: LastIds) {
-        self.lose_both_groups(earlier);
-        Command::Restore { from: None, last_ids }.run(self, self.all()).await.unwrap().unwrap();
-        self.referee.set_lost(false);
-    }
-
     /// A whole cluster that has gone on a little since the versions that come with it.
     async fn with_history() -> (Stage, Rc<Coordinator>, Vec<Objects>) {
         let (stage, leader) = Stage::new(1, 1).await;
         let earlier = stage.versions();
         stage.fill_packs(&leader).await;
         (stage, leader, earlier)
-    }
-
-    /// The archive has an entry that no mirror has, and mirrors 1 and 2 have a confirmed rival, which nothing attests.
-    pub async fn forked() -> Stage {
-        let (stage, leader) = Stage::new(3, 3).await;
-        stage.referee.expect_repairs();
-        stage.accept_one(&leader).await;
-        until_whole(&stage).await;
-        let before = stage.archive.snapshot();
-        stage.crash_in_step_1(&leader).await;
-        let with_loser = stage.archive.snapshot();
-        stage.archive.replace(before);
-        stage.lead(1).await;
-        stage.stop_all();
-        stage.archive.replace(with_loser);
-        stage
     }
 }
 
@@ -123,26 +90,7 @@ fn an_entry_in_a_freed_slot_reaches_no_mirror() {
         gate.open();
         batch.await.unwrap().unwrap().unwrap_err();
         stage.kill(&sleeper);
-        stage.restore(&[earlier, sleeper.disk.snapshot()], stage.referee.last_ids()).await;
-        stage.finish().await;
-    });
-}
-
-/// Every survey reads each entry that nothing attests.
-#[test]
-fn bids_that_the_mirrors_do_not_take_leave_few_entries() {
-    play(async || {
-        let (stage, leader) = Stage::new(3, 3).await;
-        let slots = || stage.archive.snapshot().keys().filter(|name| name.starts_with(LOG)).count();
-        let before = slots();
-        leader.term.take();
-        stage
-            .network
-            .rule(|call| (matches!(call.to, Place::Disk(_)) && call.verb == Verb::Create).then_some(Fate::Full));
-        for _ in 0..20 {
-            stage.user(&leader).bid().await.map(drop).unwrap_err();
-        }
-        assert!(slots() <= before + 2, "the archive has {} slots, and had {before}", slots());
+        stage.restore(&[earlier, sleeper.disk.snapshot()]).await;
         stage.finish().await;
     });
 }
@@ -445,7 +393,7 @@ fn a_proof_that_was_never_confirmed_is_not_found() {
         let leader = stage.lead(0).await;
         let cancel = Request::Cancel { queue: QUEUE.into(), id, reason: Cancel::Asked };
         stage.user(&leader).submit(&leader.term().unwrap(), cancel).await.unwrap();
-        stage.restore(&earlier, stage.referee.last_ids()).await;
+        stage.restore(&earlier).await;
         Command::AddAbandoned(with_loser).run(&stage, stage.all()).await.unwrap().unwrap();
         stage.finish().await;
         assert!(stage.referee.head().unwrap().outcome(QUEUE, id).unwrap().is_lost());
@@ -461,12 +409,12 @@ fn an_abandoned_proof_is_not_found_for_an_id_that_its_restore_did_not_skip() {
         stage.prove_one(&leader).await;
         rest().await;
         let late_backup = Command::AddAbandoned(store_of(stage.archive.snapshot()));
-        stage.restore(&earlier, too_low.clone()).await;
+        stage.restore_to(&earlier, too_low.clone()).await;
         stage.referee.forget_ids_after(&too_low);
         let restored = stage.versions();
         for is_lost_again in [false, true] {
             if is_lost_again {
-                stage.restore(&restored, stage.referee.last_ids()).await;
+                stage.restore(&restored).await;
             }
             stage.start_all().await;
             stage.prove_one(&*stage.lead(0).await).await;

@@ -7,14 +7,14 @@ use std::time::Duration;
 
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
-use tutti_records::{BatchId, Reply, Request};
+use tutti_records::{BatchId, LastIds, Reply, Request};
 use tutti_store::Memory;
 
 use crate::clients::{self, User};
 use crate::cluster::{Cluster, Coordinator, Shape};
 use crate::dice::Dice;
 use crate::network::{Call, Fate, Gate, Place, Verb};
-use crate::operator::{heal, try_serving, until, until_whole};
+use crate::operator::{Command, heal, try_serving, until, until_whole};
 use crate::referee::QUEUES;
 use crate::stored::Objects;
 use crate::whole;
@@ -45,18 +45,37 @@ pub async fn rest() {
 impl Stage {
     /// Whole copies, and coordinator 0 as the leader. No call takes any time.
     pub async fn new(hosts: u8, mirrors: u8) -> (Stage, Rc<Coordinator>) {
-        let stage = Stage(
-            Cluster::new(
-                Dice::new(0),
-                Shape { hosts, mirrors, pack_entries: PACK_ENTRIES, latency_ms_max: 0, has_mark_files: false },
-            )
-            .await,
-        );
+        Stage::of_shape(hosts, mirrors, false).await
+    }
+
+    pub async fn with_mark_file() -> (Stage, Rc<Coordinator>) {
+        Stage::of_shape(1, 1, true).await
+    }
+
+    async fn of_shape(hosts: u8, mirrors: u8, has_mark_files: bool) -> (Stage, Rc<Coordinator>) {
+        let shape = Shape { hosts, mirrors, pack_entries: PACK_ENTRIES, latency_ms_max: 0, has_mark_files };
+        let stage = Stage(Cluster::new(Dice::new(0), shape).await);
         stage.start_all().await;
         let leader = stage.lead(0).await;
         stage.prove_one(&leader).await;
         until_whole(&stage).await;
         (stage, leader)
+    }
+
+    /// The archive has an entry that no mirror has, and mirrors 1 and 2 have a confirmed rival, which nothing attests.
+    pub async fn forked() -> Stage {
+        let (stage, leader) = Stage::new(3, 3).await;
+        stage.referee.expect_repairs();
+        stage.accept_one(&leader).await;
+        until_whole(&stage).await;
+        let before = stage.archive.snapshot();
+        stage.crash_in_step_1(&leader).await;
+        let with_loser = stage.archive.snapshot();
+        stage.archive.replace(before);
+        stage.lead(1).await;
+        stage.stop_all();
+        stage.archive.replace(with_loser);
+        stage
     }
 
     pub fn user<'a>(&'a self, coordinator: &'a Coordinator) -> User<'a> {
@@ -89,6 +108,13 @@ impl Stage {
     pub async fn prove_one(&self, leader: &Coordinator) {
         self.accept_one(leader).await;
         self.user(leader).prove(&leader.term().expect("it leads"), QUEUE).await.expect("an outcome is published");
+    }
+
+    pub async fn fill_packs(&self, leader: &Coordinator) {
+        for _ in 0..2 * PACK_ENTRIES {
+            self.prove_one(leader).await;
+        }
+        rest().await;
     }
 
     /// Begins something as a user of this coordinator, and lets it get as far as it can.
@@ -158,6 +184,17 @@ impl Stage {
         self.stop_all();
         self.referee.set_lost(true);
         self.stores().iter().zip(versions).for_each(|(store, objects)| store.replace(objects.clone()));
+    }
+
+    /// Loses both groups, and restores with the right ids.
+    pub async fn restore(&self, versions: &[Objects]) {
+        self.restore_to(versions, self.referee.last_ids()).await;
+    }
+
+    pub async fn restore_to(&self, versions: &[Objects], last_ids: LastIds) {
+        self.lose_both_groups(versions);
+        Command::Restore { from: None, last_ids }.run(self, self.all()).await.unwrap().unwrap();
+        self.referee.set_lost(false);
     }
 
     pub fn all(&self) -> Vec<u8> {

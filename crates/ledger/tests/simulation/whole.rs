@@ -62,7 +62,10 @@ fn lack_of_entries(objects: &Objects, head: &Told, pack_entries: u64) -> Result<
     for marks in chain.chunk_by(|one, other| pack_of(one.position) == pack_of(other.position)) {
         following -= marks.len() as u64;
         let first = marks[0].position;
-        if marks.len() as u64 == pack_entries && following >= pack_entries {
+        // A restore may have given up the entries after which a pack became due.
+        let is_packed =
+            following >= pack_entries || head.restored() > 0 && !objects.contains_key(&stored::slot_name(first));
+        if marks.len() as u64 == pack_entries && is_packed {
             let hashes = Some(Vec::from_iter(marks.iter().map(|mark| mark.hash)));
             let part = |part| objects.get(&stored::pack_name(first, part));
             require(part("index").and_then(|it| stored::hashes_in_index(it)) == hashes, || {
