@@ -109,7 +109,7 @@ async fn survey_when_in_doubt(node: &Node) {
         let beyond = own.map(|head| head.latest()).filter(|&latest| Some(latest) > position);
         let is_stuck = std::mem::replace(&mut beyond_before, beyond).is_some_and(|before| Some(before) > position);
         let is_wanted = node.wants_survey.change(std::mem::take) || is_stuck;
-        let is_leaderless = node.leader(&None).1 > node.options.periods.silence;
+        let is_leaderless = node.leader().1 > node.options.periods.silence;
         let has_loss = node.status.lock().loss.is_some();
         if is_wanted || is_leaderless || has_loss || !node.is_surveyed.get() {
             let takeover = Takeover { copies: &node.copies, log: &node.log, heard: &node.heard() };

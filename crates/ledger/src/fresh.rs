@@ -18,7 +18,7 @@ use crate::node::Node;
 use crate::object::is_taken;
 use crate::quorum::{MirrorSet, Needs};
 use crate::view::View;
-use crate::waiting::{Signal, within};
+use crate::waiting::{Signal, thrice, within};
 
 /// How long a request waits to hear that the latest entry that a check has seen is confirmed.
 const CONFIRMATION_PATIENCE: Duration = Duration::from_secs(2);
@@ -106,8 +106,9 @@ impl Freshness {
         let chain = node.log.chain().filter(|_| node.is_surveyed.get()).ok_or_else(|| {
             Error::Unavailable(node.trouble().unwrap_or_else(|| "this coordinator has not read the ledger yet".into()))
         })?;
-        let archive =
-            async { within(ARCHIVE_PATIENCE, self.latest_in_archive(&chain)).await.map_err(|it| it.of(ARCHIVE)) };
+        let archive = async {
+            within(ARCHIVE_PATIENCE, thrice(|| self.latest_in_archive(&chain))).await.map_err(|it| it.of(ARCHIVE))
+        };
         let (archived, mirrored) = futures::try_join!(archive, self.latest_in_mirrors(&chain))?;
         Ok((archived.max(mirrored), chain.state().mirrors()))
     }

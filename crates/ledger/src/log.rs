@@ -108,12 +108,13 @@ impl Log {
     }
 
     fn replace(&self, next: impl FnOnce(Option<&Arc<Chain>>) -> Option<Arc<Chain>>) -> bool {
-        self.reader.latest.change(|latest| {
-            let Some(chain) = next(latest.as_ref()) else { return false };
-            *latest = Some(chain.clone());
-            self.views.send_replace(Some(self.view_of(chain)));
-            true
-        })
+        let is_replaced =
+            self.reader.latest.change(|latest| next(latest.as_ref()).map(|chain| *latest = Some(chain)).is_some());
+        // A caller may ask for the chain while it borrows a view, so the two locks are taken only in that order.
+        if is_replaced {
+            self.views.send_modify(|view| *view = self.chain().map(|chain| self.view_of(chain)));
+        }
+        is_replaced
     }
 
     /// Halts unless the chain has each earlier entry that this process remembers, or a restore has abandoned that entry and

@@ -291,8 +291,8 @@ impl Node {
     }
 
     /// The able leader that is heard now, and the time since any was.
-    pub fn leader(&self, trouble: &Option<String>) -> (Option<u8>, Duration) {
-        if matches!(self.role.get(), Role::Leading { .. }) && trouble.is_none() {
+    pub fn leader(&self) -> (Option<u8>, Duration) {
+        if matches!(self.role.get(), Role::Leading { .. }) && self.trouble().is_none() {
             self.status.lock().led = Instant::now();
             return (Some(self.options.number), Duration::ZERO);
         }
@@ -319,7 +319,7 @@ impl Node {
             from: self.options.number,
             role: self.role.get(),
             confirmed: self.log.chain().map(|chain| chain.head()),
-            leader_silence: self.leader(&trouble).1,
+            leader_silence: self.leader().1,
             doubts: self.doubts.get(),
             halt: self.own_halt(),
             trouble,
@@ -350,7 +350,7 @@ impl Node {
             halt: self.halt(),
             archive_silence,
             leader_silence: beat.leader_silence,
-            leader: self.leader(&beat.trouble).0,
+            leader: self.leader().0,
             trouble: beat.trouble,
             delay: beat.delay,
             disk_trouble: beat.disk_trouble,

@@ -18,7 +18,7 @@ use crate::layout::{self, LABEL, PACKS, Part, Position};
 use crate::node::Node;
 use crate::object::{self, Stored};
 use crate::pack::{self, Index};
-use crate::waiting::{PATIENCE, Signal, within};
+use crate::waiting::{PATIENCE, Signal, thrice, within};
 
 const MIRROR: &str = "the mirror in --data-dir";
 
@@ -85,7 +85,7 @@ impl Tender {
                     sleep(2 * periods.heartbeat).await;
                     let head = node.mirror.head().await.ok().filter(|_| !self.is_archive);
                     let lags = head.is_some_and(|head| {
-                        head.last < Some(position) || !head.is_settled && node.leader(&None).0.is_some()
+                        head.last < Some(position) || !head.is_settled && node.leader().0.is_some()
                     });
                     if lags || node.log.chain().is_some_and(|chain| chain.base_mark() != base) {
                         break;
@@ -102,8 +102,7 @@ impl Tender {
 
     async fn copy_recent(&self, chain: &Chain) -> Result<()> {
         let (node, copying) = (&self.node, self.copying(chain));
-        let is_current =
-            node.leader(&None).0.is_some() && node.heard().iter().all(|it| it.position <= chain.position());
+        let is_current = node.leader().0.is_some() && node.heard().iter().all(|it| it.position <= chain.position());
         if !self.is_archive {
             within(PATIENCE, node.mirror.reread()).await?;
         }
@@ -182,7 +181,7 @@ impl Tender {
         loop {
             let chain = self.node.log.until(|_| true).await;
             // A coordinator that has neither surveyed the copies nor heard a leader would not know of a halt.
-            let is_informed = self.node.is_surveyed.get() || self.node.leader(&None).0.is_some();
+            let is_informed = self.node.is_surveyed.get() || self.node.leader().0.is_some();
             if is_informed && self.node.halt().is_none() {
                 let failure = self.copying(&chain).sweep().await.err();
                 let warning = failure
@@ -230,7 +229,7 @@ impl Tender {
                     scrub_body(&copying, name).await
                 }
                 None => match packs.pop() {
-                    Some(name) => self.scrub_pack(&copying, &name).await,
+                    Some(name) => thrice(|| self.scrub_pack(&copying, &name)).await,
                     None => self.scrub_slot(&copying, turn).await,
                 },
             };

@@ -64,3 +64,13 @@ pub async fn within<T, E: From<Fault>>(limit: Duration, call: impl Future<Output
     let silence = |_| Err(Fault::Down(format!("it has not answered in {} s", limit.as_secs_f32())).into());
     timeout(limit, call).await.unwrap_or_else(silence)
 }
+
+/// The first success of three tries, or else the last failure. One lost call should not fail a task that makes several.
+pub async fn thrice<T, E, F: Future<Output = Result<T, E>>>(call: impl Fn() -> F) -> Result<T, E> {
+    for _ in 0..2 {
+        if let Ok(value) = call().await {
+            return Ok(value);
+        }
+    }
+    call().await
+}

@@ -158,3 +158,10 @@ async fn of_two_standbys_that_bid_together_the_slower_deposes_nobody() {
         assert_eq!(save(&first.or(second).unwrap(), "one").await, Ok(Accepted::New(1)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_cannot_save_counts_itself_as_silent() {
+    let (rig, _term) = Rig::led(3).await;
+    (1..3).for_each(|number| rig.stop(number));
+    until("the silence", async || rig.ledger(0).health().leader_silence > Duration::from_secs(3)).await;
+}
