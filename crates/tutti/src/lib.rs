@@ -105,7 +105,7 @@ fn run(circuits: Arc<dyn Circuits>) -> Result<ExitCode> {
     }
     tutti_kernels::Backend::configured()?;
     allow_many_files();
-    if matches!(cli.command, Command::Coordinator(_)) {
+    if matches!(cli.command, Command::Coordinator(_) | Command::Ledger(_)) {
         // Otherwise a flood of connections fills the heap of each of the runtime's threads in turn.
         tutti_kernels::share_one_heap_between_threads();
     }

@@ -45,6 +45,10 @@ impl Options {
         if filter.default_level() == Some(LevelFilter::INFO) && !self.log_level.contains("object_store") {
             filter = filter.with_target("object_store", LevelFilter::WARN);
         }
+        // This one logs dozens of lines a second while a member is down. The members say what matters themselves.
+        if !self.log_level.contains("openraft") {
+            filter = filter.with_target("openraft", LevelFilter::OFF);
+        }
         // Libraries may dump what they send and receive, which holds batches. So they say more only if they are named.
         if let Some(level) = filter.default_level().filter(|&level| level > LevelFilter::INFO) {
             let named = Vec::from_iter(filter.iter().map(|(target, level)| (target.to_owned(), level)));

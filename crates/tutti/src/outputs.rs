@@ -106,9 +106,13 @@ fn head(path: &Path) -> Result<Vec<u8>, Error> {
 /// Whether this is a saved batch's body, or the blobs that a state keeps. Only their places tell those from results.
 fn is_stored(path: &Path, kind: Kind) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    let has_digest = name.split(['.', 'x']).any(|part| hex::decode(part).is_ok_and(|bytes| bytes.len() == 32));
+    let has_digest = name.split(['.', 'x', '-']).any(|part| hex::decode(part).is_ok_and(|bytes| bytes.len() == 32));
     match kind {
-        Kind::Batch(_) => folder_of(path).ends_with("bodies") && (has_digest || name.starts_with("body.")),
+        // A body's chunks are in a folder for their upload. Earlier versions had none.
+        Kind::Batch(_) => {
+            let is_among_bodies = folder_of(path).ancestors().take(2).any(|folder| folder.ends_with("bodies"));
+            is_among_bodies && (has_digest || name.starts_with("body."))
+        }
         Kind::Blobs => has_digest && folder_of(path).extension().is_some_and(|extension| extension == "blobs"),
         _ => false,
     }

@@ -50,6 +50,9 @@ pub struct Cli {
     pub logs: logs::Options,
 }
 
+/// A member has few connections, and its disk has threads of its own.
+const LEDGER_THREADS: usize = 4;
+
 const SOURCES: &str = "Every flag can also come from the environment (--data-dir is TUTTI_DATA_DIR) or from --config.";
 
 #[derive(clap::Subcommand)]
@@ -229,7 +232,12 @@ impl Command {
     /// Only a coordinator and the ledger have enough sockets for several threads. A thousand workers on one host must each be small.
     pub fn runtime(&self) -> Builder {
         match self {
-            Command::Coordinator(_) | Command::Ledger(_) => Builder::new_multi_thread(),
+            Command::Coordinator(_) => Builder::new_multi_thread(),
+            Command::Ledger(_) => {
+                let mut builder = Builder::new_multi_thread();
+                builder.worker_threads(LEDGER_THREADS);
+                builder
+            }
             _ => Builder::new_current_thread(),
         }
     }

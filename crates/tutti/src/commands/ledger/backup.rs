@@ -20,7 +20,7 @@ pub struct Options {
     out: String,
     /// Keep copying, until interrupted
     // Keeps a backup about a second behind. Off, since the command then never ends. Turn it on in a service, to have a
-    // copy outside the members' machines. There is no gain to measure: journal/archive.md.
+    // copy outside the members' machines. There is no gain to measure: journal/one-log/README.md.
     #[arg(long)]
     follow: bool,
     #[command(flatten)]

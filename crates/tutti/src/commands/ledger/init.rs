@@ -13,7 +13,7 @@ pub struct Options {
     /// The archive is lost for good. Fill the empty one from most of the mirrors
     // Lets a ledger go on with another archive. Off, since one that was merely not mounted would be given up in
     // silence, and old mirrors would then give ids out again. Turn it on once, when the archive cannot be got back:
-    // journal/archive.md.
+    // journal/one-log/README.md.
     #[arg(long, conflicts_with_all = ["from", "last_id"])]
     new_archive: bool,
     /// More of an earlier version's ledger: a backup, an archive, a data folder, a database or a mark. May be repeated

@@ -27,7 +27,7 @@ pub struct Options {
     lost: Lost,
     /// Carry the plan out without asking
     // Lets a script restore. Off, since a restore gives entries up. Turn it on once the plan has been read. There is
-    // no gain to measure: journal/recovery.md.
+    // no gain to measure: journal/one-log/README.md.
     #[arg(long)]
     yes: bool,
     #[command(flatten)]
@@ -61,7 +61,7 @@ pub struct LastIdFlags {
 pub struct Lost {
     /// The mirrors that do not answer are gone for good, so rely on the others and the archive
     // Goes on without most mirrors. Off, since one that is merely cut off may hold entries that the archive has lost.
-    // Turn it on once those disks cannot come back: journal/recovery.md.
+    // Turn it on once those disks cannot come back: journal/one-log/README.md.
     #[arg(long)]
     lost: bool,
 }
