@@ -38,7 +38,6 @@ Files are in `crates/tutti/tests/end_to_end`, unless a path says otherwise. A te
 | `pruning::old_outcomes_go_under_load_while_leaders_die` | Pruning is gone. `long_log::packed_outcomes_and_keys_outlast_dying_leaders_and_every_mirror` |
 | `pruning::`, the other five | Pruning, `--keep-outcomes` and etcd's memory are gone |
 | `separate_ledgers::workers_serve_one_ledger_whichever_they_reach_first`, `a_new_worker_serves_a_replicated_ledger_only_if_most_of_its_coordinators_keep_it` | `separate_ledgers::workers_serve_the_ledger_of_most_coordinators_whichever_they_reach_first`. The status no longer says which other ledger a worker serves |
-| `separate_ledgers::a_stray_ledger_that_no_worker_reaches_denies_no_batch`, `a_stray_ledger_with_ids_of_its_own_denies_no_batch` | `separate_ledgers::a_stray_ledger_neither_denies_nor_takes_a_batch_of_a_client_that_names_its_own`. A missing flag no longer makes a stray: that takes a second `init`. **Weaker:** such a ledger answers 404 to a client that names no ledger |
 | `credentials::the_ledger_of_a_coordinator_that_is_no_longer_trusted_holds_no_worker` | Gone: workers put no ledger first, and serve that of most of their list. `restores::running_workers_serve_a_ledger_whose_ids_carry_on_with_no_backup` |
 | `ledger_trouble::a_coordinator_that_is_cut_off_…` | The same name. The workers resume only after the wait has ended, since a coordinator without its archive now serves a proof that is published |
 | `separate_ledgers::an_older_ledger_that_was_never_used_takes_no_worker` | Gone: workers do not compare ledgers' ages |
