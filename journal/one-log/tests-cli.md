@@ -49,3 +49,4 @@ Files are in `crates/tutti/tests/end_to_end`, unless a path says otherwise. A te
 | `two_releases::a_cluster_is_upgraded_and_taken_back_under_load`, `a_lone_coordinator_is_upgraded_taken_back_and_upgraded_again_while_it_prunes` | Given up: the upgrade takes one stop, and has no way back |
 | `two_releases::stored::an_embedded_ledger_opens_whole`, `a_replicated_ledger_opens_whole` | `stored` |
 | `examples/sequencer` `a_cancelled_block_is_sent_again_though_the_last_receipts_id_is_pruned` | `…_id_is_lost`. **Weaker:** only an imported ledger still has deleted ids, so the sequencer meets no 410 here |
+| `examples/sequencer`, the five tests with a restore that loses batches | The same names. A restore now leaves the chain's end unknown, so the sequencer stops, and each test runs the `rewind` that it prints. Three of them needed no operator before |

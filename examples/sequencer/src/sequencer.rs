@@ -9,8 +9,8 @@
 //!   A reorg first cancels the old blocks' batches.
 //! - **The loss of a coordinator** is the client library's business, and nothing here notices it.
 //!
-//! It stops if the cluster lacks an id that it gave out, has lost an outcome, or has a chain that ends at another state.
-//! Somebody must look then.
+//! It stops if the cluster lacks an id that it gave out, has lost an outcome, or has a chain that ends at another state,
+//! or at one that a restore has lost. Somebody must look then.
 
 use std::collections::VecDeque;
 use std::fs::File;
@@ -117,6 +117,8 @@ impl<F: PaymentField> Sequencer<F> {
         self.folder.sealed().cancel_in(cluster, &self.knowing_ids(client), self.idle_state()).await?;
         let mut failures = 0;
         let mut filling = None;
+        // Set for one batch, if the operator has said to take over a queue whose end the cluster cannot check.
+        let mut rewinds_unchecked = false;
         // To go back to, if this turns out to be another rollup's queue.
         let mut resumed = self.progress.next;
         if self.progress.taking_over.as_ref().is_some_and(|other| other != queue) {
@@ -127,6 +129,7 @@ impl<F: PaymentField> Sequencer<F> {
             let may_submit = self.in_flight.len() < IN_FLIGHT_MAX && next_block <= last_block;
             if may_submit && let Some(state) = self.state.take() {
                 let (batch_id, rewind) = self.next_batch(client).await?;
+                let rewind = if std::mem::take(&mut rewinds_unchecked) { Rewind::Yes } else { rewind };
                 let (client, folder) = (self.knowing_ids(client), self.folder.clone());
                 let block =
                     Filling { cluster: cluster.clone(), client, folder, packing, block: next_block, batch_id, rewind };
@@ -148,6 +151,17 @@ impl<F: PaymentField> Sequencer<F> {
                         Some(&Error::ChainEndsElsewhere { last_proof }) => {
                             self.save_next(resumed)?;
                             bail!(self.how_to_take_over(client, queue, last_proof).await?);
+                        }
+                        // The one other conflict: a restore has lost the chain's end.
+                        Some(Error::Rejected { status: 409, .. }) if self.in_flight.is_empty() => {
+                            if self.progress.taking_over.as_ref() != Some(queue) {
+                                self.save_next(resumed)?;
+                                let advice = self.advice(queue, &self.progress.checkpoint);
+                                return Err(error.context(format!("the end of the queue's chain is not known. {advice}")));
+                            }
+                            (filling, rewinds_unchecked) = (None, true);
+                            self.state = Some(self.folder.state_at(self.progress.checkpoint)?);
+                            continue;
                         }
                         _ => return Err(error.context(format!("block {next_block}"))),
                     },
@@ -263,13 +277,17 @@ impl<F: PaymentField> Sequencer<F> {
     }
 
     async fn how_to_take_over(&self, client: &Client, queue: &str, last_proof: u64) -> Result<String> {
-        let end = spell_state(&Receipt::of(&client.batch(last_proof).await?)?.end);
-        Ok(format!(
-            "the queue's last proof, that of batch {last_proof}, is not this rollup's last. Check --url and --queue, \
-             whether this folder is an old copy, and whether a restore has lost proofs. A proof that is settled must not be \
-             undone. To go on in this queue all the same, run `rewind {} --chain-end {end} --queue {queue}`",
-            self.progress.proven
-        ))
+        let advice = self.advice(queue, &Receipt::of(&client.batch(last_proof).await?)?.end);
+        Ok(format!("the queue's last proof, that of batch {last_proof}, is not this rollup's last. {advice}"))
+    }
+
+    fn advice(&self, queue: &str, chain_end: &CheckpointWords) -> String {
+        format!(
+            "Check --url and --queue, whether this folder is an old copy, and whether a restore has lost proofs. A proof that \
+             is settled must not be undone. To go on in this queue all the same, run `rewind {} --chain-end {} --queue {queue}`",
+            self.progress.proven,
+            spell_state(chain_end)
+        )
     }
 
     async fn oldest_outcome(&self, cluster: &Cluster, client: &Client) -> Result<Batch> {

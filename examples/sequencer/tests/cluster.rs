@@ -247,10 +247,9 @@ fn ids_that_a_restore_skipped_give_no_leave_to_take_a_queue_over() {
     };
 
     let rollup = restore(rollup, 10);
-    fails_saying(rollup.run_until(4, &format!("{KEY} --queue theirs")), "is not this rollup's");
-    succeeds(tutti(dir, "generate --dir . --seed 1 --out stray"));
-    patiently("submit stray --queue theirs --wait");
-    // Its own queue is behind, at the end of block 1. Only an operator can tell that from another rollup's chain.
+    fails_saying(rollup.run_until(4, &format!("{KEY} --queue theirs")), "is not known");
+    assert_eq!(patiently("outcomes --queue theirs").lines().count(), 10);
+    // The end of its own queue's chain is lost too. Only an operator can tell that from another rollup's chain.
     succeeds(rollup.sequencer(&advice_to_take_over(rollup.run_until(4, KEY))));
     succeeds(rollup.run_until(5, KEY));
     assert_eq!(rollup.proven_ids(), [1, 2, 3, 11, 12]);
@@ -308,6 +307,7 @@ fn a_block_that_is_cancelled_after_a_restore_is_sent_again() {
     rollup.signal_workers(Signal::CONT);
 
     fails_saying(rollup.run_until(2, KEY), "has lost batch 2");
+    succeeds(rollup.sequencer(&advice_to_take_over(rollup.run_until(2, KEY))));
     succeeds(rollup.run_until(2, KEY));
     assert_eq!(rollup.proven_ids(), [1, 3]);
 }
@@ -363,6 +363,7 @@ fn a_cancelled_block_is_sent_again_though_the_last_receipts_id_is_lost() {
     let rollup = rollup.restore(1, flags);
     rollup.cancel_unseen(2);
     rollup.signal_workers(Signal::CONT);
+    succeeds(rollup.sequencer(&advice_to_take_over(rollup.run_until(2, KEY))));
     succeeds(rollup.run_until(2, KEY));
     assert_eq!(rollup.proven_ids(), [1, 3]);
 }
@@ -382,6 +383,7 @@ fn a_block_that_was_sent_after_a_lost_one_is_sent_again() {
     fs::write(progress, before).unwrap();
 
     // The ledger no longer knows what batch 2 was, so block 2 gets id 4.
+    succeeds(rollup.sequencer(&advice_to_take_over(rollup.run_until(3, KEY))));
     succeeds(rollup.run_until(3, KEY));
     assert_eq!(rollup.proven_ids().len(), 3);
 }
@@ -794,7 +796,8 @@ fn fails_saying(mut command: Command, words: &str) {
 fn advice_to_take_over(mut run: Command) -> String {
     let output = run.output().unwrap();
     let said = String::from_utf8_lossy(&output.stderr);
-    let (_, advice) = said.split_once("is not this rollup's").filter(|_| output.status.code() == Some(1)).expect(&said);
+    let (_, advice) =
+        said.split_once("To go on in this queue").filter(|_| output.status.code() == Some(1)).expect(&said);
     advice.split('`').nth(1).expect(&said).into()
 }
 
