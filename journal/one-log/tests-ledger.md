@@ -23,7 +23,7 @@ Each row is a file of `7d0ced82`. The new tests are in `crates/ledger/tests/ledg
 | `overlooked` | A restore overlooks a state, or takes an unconfirmed batch | `backups::a_backup_holds_no_batch_of_which…`, `damage::an_entry_that_is_ruined…`, `strangers::init_can_skip_the_ids…` (a gap of 300,000) | States that have entries of their own; taking a change back |
 | `proving_again` | Reopened batches | `restores::beyond_a_hole…` for the cancels | Reopening a lost id |
 | `restores` | Damaged entries, backups, late disks, two histories, every queue's id | All of `restores`; `backups::a_fork…` for trials | Files of outcomes |
-| `rot` | Damage to old outcomes; a short disk | `damage::any_ruined_or_missing_object…`, `packs::a_mirror_that_is_short_of_room…`, `…a_mirror_that_was_away…` | Placeholders; the audit |
+| `rot` | Damage to old outcomes; a short disk | `damage::any_ruined_or_missing_object…`, `packs::a_mirror_that_was_away…` | Placeholders; the audit; copies that give way on a short disk |
 | `second_copies` | A late standby's outcomes | `restores::a_disk_that_turns_up…`, `…a_disk_that_shows_a_restores_last_id…`, `…an_abandoned_proof_that_does_not_verify…` | Second copies; moving a chain's end by a late proof |
 | `seeds` | A second seed; a deposed leader's body | The seed is in the seal, and comes back with the body in each test of `bodies`. `crates/records/tests/uploads.rs`; `bodies::what_a_deposed_leader…` | Seeds of zeros, which the import refuses |
 | `stalls` | Unreadable entries stop elections | `damage::an_entry_that_is_ruined…`, `…a_last_entry_that_is_sound_nowhere…` | A damaged record that stops one queue |

@@ -11,7 +11,6 @@ use tutti_ledger::Ledger;
 use tutti_store::remote::{Remote, Tls};
 use tutti_store::{Endpoint, Folder, Store};
 
-use crate::disk::DiskGauge;
 use crate::options::Options;
 
 /// A process that was killed a moment ago may still hold the lock.
@@ -37,7 +36,7 @@ pub(crate) async fn lock_data_dir(data_dir: &Path) -> anyhow::Result<File> {
 }
 
 /// Opens the ledger. It waits for no other node.
-pub(crate) fn open_ledger(options: &Options, tls: &Tls, gauge: Arc<DiskGauge>) -> anyhow::Result<Ledger> {
+pub(crate) fn open_ledger(options: &Options, tls: &Tls) -> anyhow::Result<Ledger> {
     let number = options.mirror_number()?;
     let archive: Arc<dyn Store> = match &options.archive {
         Some(place) => {
@@ -59,7 +58,6 @@ pub(crate) fn open_ledger(options: &Options, tls: &Tls, gauge: Arc<DiskGauge>) -
         mark,
         mark_name: mark_name.unwrap_or_default(),
         is_receipt_sound: Arc::new(crate::outcome::is_receipt_sound),
-        is_short_of_room: Arc::new(move || gauge.is_short_of_room()),
         ..Default::default()
     };
     Ok(Ledger::open(archive, Arc::new(Folder::new(data_dir)), others, options))

@@ -8,9 +8,6 @@ use parking_lot::Mutex;
 use tutti_store::RESERVE_BYTES;
 
 const POLL_PERIOD: Duration = Duration::from_secs(1);
-/// With less than this free, the mirror drops old entries that the archive has. It is all the bodies that may wait, and the
-/// reserve.
-const ROOM_BYTES_MIN: u64 = (2 << 30) + RESERVE_BYTES;
 
 /// The last reading, as the free bytes and all the bytes.
 #[derive(Default)]
@@ -29,10 +26,6 @@ impl DiskGauge {
             }
         };
         std::thread::Builder::new().name("disk".into()).spawn(keep_reading).map(|_| gauge)
-    }
-
-    pub fn is_short_of_room(&self) -> bool {
-        self.0.lock().is_some_and(|(free, _)| free < ROOM_BYTES_MIN)
     }
 
     /// Whether the disk would refuse any body.

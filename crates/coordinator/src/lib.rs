@@ -117,7 +117,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let (credentials, tls) = (Credentials::load(&options)?, Tls::load(&options.credentials)?);
     let _lock = copies::lock_data_dir(&options.data_dir).await?;
     let disk = DiskGauge::start(options.data_dir.clone())?;
-    let ledger = copies::open_ledger(&options, &tls, disk.clone())?;
+    let ledger = copies::open_ledger(&options, &tls)?;
 
     // The other coordinators may need this mirror, however long the rest of the start takes.
     let acceptor = Acceptor::new(&identity, credentials.admissions.clone())?;

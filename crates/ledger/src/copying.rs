@@ -71,7 +71,9 @@ impl<'a> Copying<'a> {
         if self.entries(&layout::loose(&*self.target).await?, check, |_| false).await? == Filled::Forked {
             return Err(Error::Unavailable("it has a rival to one of the ledger's entries".into()));
         }
-        self.older_packs(check, false).await?;
+        if let Err(lost) = self.older_packs(check).await? {
+            tracing::warn!("{lost}");
+        }
         Ok(bodies)
     }
 
@@ -196,38 +198,55 @@ impl<'a> Copying<'a> {
         Ok(Filled::Yes)
     }
 
-    /// Copies the packs before the last, and the loose ends of the closed eras among them. A copy that is short of room gets only
-    /// the indexes.
-    pub async fn older_packs(&self, check: Check, is_short_of_room: bool) -> Result<()> {
+    /// The first slot of each pack, and of each closed era's loose end, up to the chain's last pack.
+    fn runs(&self) -> impl Iterator<Item = Position> {
+        let (pack_entries, base) = (self.sources.pack_entries as usize, self.chain.base_mark());
+        let firsts = self
+            .chain
+            .era_ends()
+            .flat_map(move |end| (0..=end.slot).step_by(pack_entries).map(move |slot| Position { slot, ..end }));
+        firsts.take_while(move |&first| base.is_some_and(|base| first < base.position))
+    }
+
+    fn has_loose(&self, first: Position, loose: &BTreeSet<Position>) -> bool {
+        let slots = (0..self.sources.pack_entries).map(|offset| first.plus(offset));
+        slots.take_while(|&position| self.chain.passes(position)).all(|position| loose.contains(&position))
+    }
+
+    /// The first of the older entries that the copy lists neither in a pack nor loose.
+    pub async fn oldest_lacking(&self) -> Result<Option<Position>> {
+        let loose = layout::loose(&*self.target).await?;
+        let listed = BTreeSet::from_iter(self.target.list(PACKS).await?);
+        let is_packed = |first: Position| {
+            self.chain.has_packed(first, self.sources.pack_entries)
+                && [Part::Index, Part::Entries].iter().all(|&part| listed.contains(&first.part(part)))
+        };
+        Ok(self.runs().find(|&first| !is_packed(first) && !self.has_loose(first, &loose)))
+    }
+
+    /// Copies the packs before the last, and the loose ends of the closed eras among them. The inner result names a pack whose
+    /// entries no copy has, which holds up nothing else.
+    pub async fn older_packs(&self, check: Check) -> Result<Result<()>> {
         let (pack_entries, target) = (self.sources.pack_entries, &*self.target);
-        let Some(base) = self.chain.base_mark() else { return Ok(()) };
         let (listed, loose) = (BTreeSet::from_iter(target.list(PACKS).await?), layout::loose(target).await?);
         let before_last = self.packs_newest_first().nth(1);
         let is_lacking = |first: Position| {
             let lacks = |part| check == Check::Contents || !listed.contains(&first.part(part));
             if self.chain.has_packed(first, pack_entries) {
-                let lacks_more = lacks(Part::Entries) || Some(first) == before_last && lacks(Part::State);
-                return lacks(Part::Index) || lacks_more && !is_short_of_room;
+                return lacks(Part::Index) || lacks(Part::Entries) || Some(first) == before_last && lacks(Part::State);
             }
-            let mut slots = (0..pack_entries).map(|offset| first.plus(offset)).take_while(|&it| self.chain.passes(it));
-            slots.any(|position| check == Check::Contents || !loose.contains(&position))
+            check == Check::Contents || !self.has_loose(first, &loose)
         };
-        let firsts = self
-            .chain
-            .era_ends()
-            .flat_map(|end| (0..=end.slot).step_by(pack_entries as usize).map(move |slot| Position { slot, ..end }));
-        let Some(oldest) = firsts.take_while(|&first| first < base.position).find(|&first| is_lacking(first)) else {
-            return Ok(());
-        };
-        let (mut next, mut result) = (Some(base), Ok(()));
+        let Some(oldest) = self.runs().find(|&first| is_lacking(first)) else { return Ok(Ok(())) };
+        let (mut next, mut result) = (self.chain.base_mark(), Ok(()));
         while let Some(last) = next.filter(|last| last.position >= oldest) {
             let index = self.sources.index_ending_in(last).await?;
             if is_lacking(index.first) {
-                result = result.and(self.older_pack(&index, last, is_short_of_room).await);
+                result = result.and(self.older_pack(&index, last).await?);
             }
             next = index.parent;
         }
-        result
+        Ok(result)
     }
 
     /// Reads and mends the loose ends of the closed eras before the last pack, which no pack will ever replace.
@@ -236,26 +255,28 @@ impl<'a> Copying<'a> {
         let is_loose =
             |last: &&Mark| Some(last.position) < base && !last.position.ends_a_pack(self.sources.pack_entries);
         for &last in Vec::from_iter(self.chain.tip.closed.iter().filter(is_loose)) {
-            self.older_pack(&self.sources.index_ending_in(last).await?, last, false).await?;
+            self.older_pack(&self.sources.index_ending_in(last).await?, last).await??;
         }
         Ok(())
     }
 
-    async fn older_pack(&self, index: &Index, last: Mark, is_short_of_room: bool) -> Result<()> {
+    async fn older_pack(&self, index: &Index, last: Mark) -> Result<Result<()>> {
         let is_pack = last.position.ends_a_pack(self.sources.pack_entries);
-        let only_index = || async { pack::ensure(&*self.target, &index.first.part(Part::Index), &encode(index)).await };
-        if is_pack && is_short_of_room {
-            return Ok(only_index().await?);
-        }
         let entries = match self.sources.run(index.first, last).await {
             Ok(entries) if is_pack => {
                 let keeps_state = self.packs_newest_first().nth(1) == Some(index.first);
                 let tip = if keeps_state { self.sources.tip(last).await.ok() } else { None };
-                return Ok(Pack { entries, tip }.write(&*self.target).await?);
+                return Ok(Ok(Pack { entries, tip }.write(&*self.target).await?));
             }
             Ok(entries) => entries,
             // The index still leads to the earlier packs, and still shows which keys are taken.
-            Err(hole) if is_pack => return only_index().await.map_err(Error::from).and(Err(hole.into())),
+            Err(hole) if is_pack => {
+                pack::ensure(&*self.target, &index.first.part(Part::Index), &encode(index)).await?;
+                return Ok(Err(Error::Unavailable(format!(
+                    "no copy that answers has the entries {} to {}",
+                    index.first, hole.mark.position
+                ))));
+            }
             Err(hole) => return Err(hole.into()),
         };
         let mut parent = match index.parent {
@@ -266,7 +287,7 @@ impl<'a> Copying<'a> {
             let slot = Slot { parent: parent.replace(entry.clone()), entry };
             let _always_closed = self.place(&slot, true).await?;
         }
-        Ok(())
+        Ok(Ok(()))
     }
 
     /// Deletes the slots that the copy's own packs hold, once it has read those packs back, and the states before the last two.

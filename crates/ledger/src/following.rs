@@ -244,8 +244,9 @@ async fn check_archive(node: Arc<Node>) {
             node.status.lock().old_ledger_lives = is_written.then(|| {
                 format!(
                     "the ledger is halted, because an earlier version of Tutti has written {name} in the archive since the \
-                     import, and may have given out the same ids. Stop that cluster, run `tutti ledger restore` with the last \
-                     id that either gave out, and then move that object away"
+                     import, and may have given out the same ids. Stop that cluster. If this ledger has saved nothing yet, delete \
+                     `chain` in the archive and in each --data-dir, and import again. Otherwise run `tutti ledger restore` with \
+                     the last id that either gave out, and then move that object away"
                 )
             });
         }

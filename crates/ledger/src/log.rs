@@ -40,12 +40,14 @@ pub struct Log {
     pub views: watch::Sender<Option<View>>,
     /// What `--mark-file` held at the start, until a chain is known to keep it.
     pub remembered: Mutex<Option<Memory>>,
+    /// The ids that an earlier version has given out.
+    pub earlier_ids: LastIds,
 }
 
 impl Log {
     pub fn new(sources: Arc<Sources>, cache: Option<PathBuf>) -> Log {
         let reader = Arc::new(Reader { sources, cache: Cache::new(cache), latest: Signal::default() });
-        Log { reader, views: watch::Sender::new(None), remembered: Mutex::default() }
+        Log { reader, views: watch::Sender::new(None), remembered: Mutex::default(), earlier_ids: LastIds::default() }
     }
 
     pub fn chain(&self) -> Option<Arc<Chain>> {
@@ -120,6 +122,14 @@ impl Log {
     /// Halts unless the chain has each earlier entry that this process remembers, or a restore has abandoned that entry and
     /// skipped its ids.
     pub async fn check_keeps_memory(&self, chain: &Chain, sources: &Sources) -> Result<()> {
+        if self.chain().is_none() && !chain.state().last_ids().covers(&self.earlier_ids) {
+            return Err(Error::Halted(format!(
+                "the ledger is halted, because an earlier version's mark on this machine shows ids that the ledger lacks ({}). If the ledger has \
+ saved nothing yet, stop the coordinators, delete `chain` in the archive and in each --data-dir, and run `tutti ledger init` with \
+ that --data-dir. If those ids are of no use any more, delete the mark",
+                self.earlier_ids
+            )));
+        }
         let known = self.chain().filter(|known| chain.has(known.head()) != Some(true)).map(|known| Memory::of(&known));
         let remembered = self.remembered.lock().clone();
         for memory in known.into_iter().chain(remembered).filter(|memory| memory.is_reached_by(chain)) {

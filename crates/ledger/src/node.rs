@@ -111,7 +111,8 @@ impl Node {
         };
         let (role, doubts, is_surveyed, is_probed, wants_survey, marked, body_fault, is_closed, has_panicked) =
             Default::default();
-        let (log, status) = (Log::new(sources, options.cache.clone()), Mutex::new(status));
+        let log = Log { earlier_ids: options.earlier_ids.clone(), ..Log::new(sources, options.cache.clone()) };
+        let status = Mutex::new(status);
         Node {
             options,
             copies,

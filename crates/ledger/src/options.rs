@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_records::{BatchId, State};
+use tutti_records::{BatchId, LastIds, State};
 use tutti_store::Store;
 
 use crate::layout::PACK_ENTRIES;
@@ -35,8 +35,8 @@ pub struct Options {
     pub pack_entries: u64,
     /// A lost id turns into an abandoned proof only if the proof passes this.
     pub is_receipt_sound: Arc<ReceiptCheck>,
-    /// Whether the mirror should drop old packs' entries, which the archive has.
-    pub is_short_of_room: Arc<dyn Fn() -> bool + Send + Sync>,
+    /// The ids that an earlier version's mark shows to have been given out. The ledger halts unless it has given out as many.
+    pub earlier_ids: LastIds,
     /// Tells this process's tests of the archive apart from any other's.
     pub nonce: u64,
 }
@@ -70,7 +70,7 @@ impl Default for Options {
             periods: Periods::default(),
             pack_entries: PACK_ENTRIES,
             is_receipt_sound: Arc::new(|_, _, _, _| false),
-            is_short_of_room: Arc::new(|| false),
+            earlier_ids: LastIds::default(),
             nonce: RandomState::new().hash_one(0),
         }
     }

@@ -17,7 +17,6 @@ use crate::label::replace;
 use crate::layout::{self, LABEL, PACKS, Part, Position};
 use crate::node::Node;
 use crate::object::{self, Stored};
-use crate::pack::{self, Index};
 use crate::waiting::{PATIENCE, Signal, thrice, within};
 
 const MIRROR: &str = "the mirror in --data-dir";
@@ -150,29 +149,18 @@ impl Tender {
 
     async fn copy_older(&self, chain: &Chain) -> Result<()> {
         let copying = self.copying(chain);
-        let is_short_of_room = !self.is_archive && (self.node.options.is_short_of_room)();
+
         copying.heading().await?;
         copying.last_pack(Check::Contents).await?;
         let filled = copying.entries(&layout::loose(&*copying.target).await?, Check::Contents, |_| false).await?;
         self.is_forked.change(|is_forked| *is_forked |= filled == Filled::Forked);
-        let older = copying.older_packs(Check::Names, is_short_of_room).await.and(copying.closed_ends().await);
+        let older = copying.older_packs(Check::Names).await.flatten().and(copying.closed_ends().await);
         if chain.base.is_none() || self.node.halt().is_some() {
             return older;
         }
         let listed = BTreeSet::from_iter(copying.target.list(PACKS).await?);
         let old = Vec::from_iter(copying.packs_newest_first().skip(2));
         copying.delete(old.iter().map(|first| first.part(Part::State)).filter(|name| listed.contains(name))).await?;
-        for &first in old.iter().rev().filter(|first| listed.contains(&first.part(Part::Entries))) {
-            if self.is_archive || !(self.node.options.is_short_of_room)() {
-                break;
-            }
-            let archived = within(PATIENCE, pack::get_entries(&*self.node.copies.archive, first)).await?;
-            let (archived, index) =
-                (archived.and_then(|it| Some(it.last()?.mark)), Index::get(&*copying.target, first).await?);
-            if archived.is_some() && archived == index.and_then(|index| index.last()) {
-                copying.target.delete(&first.part(Part::Entries)).await?;
-            }
-        }
         older
     }
 

@@ -82,24 +82,26 @@ async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, check: Check)
     if !matches!(bodies, Err(Error::BodyLost { .. })) {
         bodies.clone().map_err(|error| error.of(BACKUP))?;
     }
-    copy(&Copying::new(&chain, &survey.sources, out), check).await.map_err(|error| error.of(BACKUP))?;
+    let packs =
+        copy(&Copying::new(&chain, &survey.sources, out), check, end).await.map_err(|error| error.of(BACKUP))?;
+    packs.map_err(|lost| Error::Refused(format!("the backup is not whole, since {lost}")))?;
     bodies
         .map_err(|_| Error::Refused("the backup lacks the body of a waiting batch, which no copy could give. If the cluster was killed, name its mirrors too".into()))?;
     Ok(View::offline(chain, survey.sources, None))
 }
 
-async fn copy(copying: &Copying<'_>, check: Check) -> Result<()> {
-    let has_new_pack = copying.last_pack(check).await?;
-    if check == Check::Contents || has_new_pack && copying.lacks_pack_before_last().await? {
-        copying.older_packs(check, false).await?;
-    }
+/// Copies the entries, given the backup's earlier `end`. The inner result names old entries that no copy has.
+async fn copy(copying: &Copying<'_>, check: Check, end: Option<Mark>) -> Result<Result<()>> {
+    copying.last_pack(check).await?;
+    let may_lack_more = check == Check::Contents || end < copying.chain.base_mark();
+    let packs = if may_lack_more { copying.older_packs(check).await? } else { Ok(()) };
     let loose = layout::loose(&*copying.target).await?;
     if copying.entries(&loose, check, |_| false).await? == Filled::Forked {
         return Err(off_the_chain());
     }
     copying.target.put(BACKUP_END, object::wrap(&encode(&copying.chain.head()))).await?;
     copying.free_slots(&loose).await?;
-    copying.sweep().await
+    copying.sweep().await.map(|()| packs)
 }
 
 /// The attested chain, once it has every change that the copies showed at first, or once nobody seems to attest those.

@@ -16,7 +16,7 @@ use crate::copying::{Bounded, Check, Copying};
 use crate::entry::{Entry, Slot};
 use crate::error::{Error, Result};
 use crate::label::{self, Label, Labelled};
-use crate::layout::{self, CHAIN, LABEL, Part, Position};
+use crate::layout::{self, CHAIN, ERAS, LABEL, Part, Position, SET_ASIDE};
 use crate::log::Log;
 use crate::object::{self, encode};
 use crate::pack::Pack;
@@ -31,11 +31,30 @@ pub async fn init(copies: &Copies, ledger: LedgerId, mirrors: u8, last_ids: Opti
     if label(&*copies.archive).await.map_err(|error| error.of(ARCHIVE))?.is_some() {
         return Ok(false);
     }
-    let mut founder = Founder::begin(copies, Edit::Start { ledger, mirrors, old_slot: None }).await?;
-    if let Some(last_ids) = last_ids {
-        founder.push(Edit::Gap(Some(Restore { epoch: ledger.made_ms, last_ids, ..Restore::default() }))).await?;
-    }
-    founder.finish().await?.label().await.map(|()| true)
+    let founded = async {
+        let ledger = claim_id(copies, ledger, mirrors).await?;
+        let mut founder = Founder::begin(copies, Edit::Start { ledger, mirrors, old_slot: None }).await?;
+        if let Some(last_ids) = last_ids {
+            founder.push(Edit::Gap(Some(Restore { epoch: ledger.made_ms, last_ids, ..Restore::default() }))).await?;
+        }
+        founder.finish().await?.label().await
+    };
+    founded.await.map(|()| true)
+}
+
+/// The id of whichever run has written the first entry, so that runs at the same time write the same bytes.
+async fn claim_id(copies: &Copies, ledger: LedgerId, mirrors: u8) -> Result<LedgerId> {
+    refuse_count(mirrors)?;
+    refuse_used(copies).await?;
+    let (archive, start) = (Bounded(copies.archive.clone()), Edit::Start { ledger, mirrors, old_slot: None });
+    let first = Slot { entry: Entry::new(ledger, Position::default(), None, vec![start]), parent: None };
+    archive.create(&Position::default().name(), first.object()).await?;
+    Ok(Slot::get(&archive, Position::default()).await?.slot().map_or(ledger, |first| first.entry.ledger))
+}
+
+pub(super) fn refuse_count(mirrors: u8) -> Result<()> {
+    let refusal = || Error::Refused(format!("a ledger has one, three or five coordinators, and not {mirrors}"));
+    [1, 3, 5].contains(&mirrors).then_some(()).ok_or_else(refusal)
 }
 
 /// Fills an archive that has no sound label from most mirrors, and returns the last entry that it got.
@@ -88,18 +107,12 @@ pub struct Founded {
 }
 
 impl Founder {
-    /// Begins with this [`Edit::Start`]. What an interrupted run has left in the archive is deleted.
+    /// Begins with this [`Edit::Start`]. Another run with the same edits writes the same bytes, and so does no harm.
     pub async fn begin(copies: &Copies, start: Edit) -> Result<Founder> {
         let Edit::Start { ledger, mirrors, .. } = start else { panic!("a ledger begins with `Start`") };
-        if ![1, 3, 5].contains(&mirrors) {
-            return Err(Error::Refused(format!("a ledger has one, three or five coordinators, and not {mirrors}")));
-        }
-        let archive = Bounded(copies.archive.clone());
-        let left_over = archive.list(CHAIN).await.map_err(|fault| Error::from(fault).of(ARCHIVE))?;
+        refuse_count(mirrors)?;
         refuse_used(copies).await?;
-        for name in left_over {
-            archive.delete(&name).await?;
-        }
+        let archive = Bounded(copies.archive.clone());
         let chain = Chain::new(None, vec![Entry::new(ledger, Position::default(), None, vec![start])]);
         Ok(Founder { copies: copies.clone(), archive, chain, edits: Vec::new(), bytes: 0, bodies: 0 })
     }
@@ -145,6 +158,23 @@ impl Founder {
         Ok(())
     }
 
+    /// Deletes what an interrupted run with other edits has left. All that is listed before there is a label is some run's.
+    async fn delete_left_overs(&self) -> Result<()> {
+        let (names, pack_entries) = (self.archive.list(CHAIN).await?, self.copies.pack_entries);
+        if label::get(&self.archive).await?.label().is_some() {
+            return Ok(());
+        }
+        let is_left_over = |name: &&String| match (Position::of_name(name), Position::of_part(name)) {
+            (Some(position), _) => self.chain.slot_at(position).is_none(),
+            (_, Some((first, _))) => !self.chain.has_packed(first, pack_entries),
+            _ => name.starts_with(ERAS) || name.starts_with(SET_ASIDE),
+        };
+        for name in names.iter().filter(is_left_over) {
+            self.archive.delete(name).await?;
+        }
+        Ok(())
+    }
+
     /// Writes the last entries, and reads the ledger back from the archive.
     pub async fn finish(mut self) -> Result<Founded> {
         self.push(Edit::Note).await?;
@@ -153,6 +183,7 @@ impl Founder {
             archive.put(&chain.entries[index].position().name(), chain.slot(index).object()).await
         });
         writes.buffered(CHUNKS_AT_ONCE).try_collect::<()>().await?;
+        self.delete_left_overs().await?;
         let sources = Sources::new(vec![self.copies.archive.clone()], self.copies.pack_entries);
         let read_back = sources.trace(chain.head(), &[], &[]).await?;
         if read_back.state() != chain.state() {
@@ -200,15 +231,22 @@ pub(super) async fn refuse_used(copies: &Copies) -> Result<()> {
         return Err(Error::Refused("the archive holds a ledger already".into()));
     }
     for position in layout::loose(&archive).await?.into_iter().rev() {
-        let mut edits =
-            Slot::get(&archive, position).await?.slot().into_iter().flat_map(Slot::entries).flat_map(|it| it.edits());
-        if edits.any(|edit| {
-            matches!(edit, Edit::Term { .. } | Edit::Accept { .. } | Edit::Publish { .. } | Edit::Drop { .. })
-        }) {
+        let slot = Slot::get(&archive, position).await?.slot();
+        let edits = Vec::from_iter(slot.into_iter().flat_map(Slot::entries).flat_map(|entry| entry.edits()));
+        // Nobody has led a fork that ends here, so the entries beneath are only copies.
+        let is_fork = |edit: &Edit| matches!(edit, Edit::Gap(Some(Restore { fork: Some(_), .. })));
+        if edits.iter().find(|edit| is_fork(edit) || is_a_leaders(edit)).is_some_and(is_fork) {
+            break;
+        }
+        if edits.iter().any(is_a_leaders) {
             let advice =
                 "Run `tutti ledger init --new-archive` or `tutti ledger restore`. To give it up, move `chain` away";
             return Err(Error::Refused(format!("the archive has lost its label, but holds a ledger. {advice}")));
         }
     }
     Ok(())
+}
+
+fn is_a_leaders(edit: &Edit) -> bool {
+    matches!(edit, Edit::Term { .. } | Edit::Accept { .. } | Edit::Publish { .. } | Edit::Drop { .. })
 }

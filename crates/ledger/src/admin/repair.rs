@@ -3,6 +3,7 @@
 use tokio::time::sleep;
 use tutti_records::Edit;
 
+use super::init::refuse_count;
 use super::reach::{attest, for_writing};
 use crate::copies::{Copies, mirror_name};
 use crate::copying::{Check, Copying};
@@ -29,9 +30,7 @@ pub async fn repair(copies: &Copies) -> Result<Position> {
 
 /// Fills the first `count` mirrors, and has the log name that many. Once this returns, any others may go.
 pub async fn set_mirrors(copies: &Copies, count: u8) -> Result<()> {
-    if ![1, 3, 5].contains(&count) {
-        return Err(Error::Refused(format!("a ledger has one, three or five coordinators, and not {count}")));
-    }
+    refuse_count(count)?;
     let copies = for_writing(copies).await?;
     let heads = copies.roll_call().await;
     let is_there =

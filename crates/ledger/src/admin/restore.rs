@@ -133,10 +133,11 @@ impl Outcome {
     /// Makes a new ledger of the chain, and labels it last.
     async fn fork(&self) -> Result<View> {
         let (archive, chain) = (Bounded(self.copies.archive.clone()), self.with_gap().followed_by(vec![Edit::Note]).0);
-        self.copy_to(self.copies.archive.clone(), ARCHIVE).await?;
+        // The `Gap` goes first, so that what an interrupted run leaves is known for a fork's.
         for index in [2, 1].map(|from_end| chain.entries.len() - from_end) {
             archive.put(&chain.entries[index].position().name(), chain.slot(index).object()).await?;
         }
+        self.copy_to(self.copies.archive.clone(), ARCHIVE).await?;
         archive.create(LABEL, chain.label().object()).await?;
         Ok(View::offline(chain, Sources::new(vec![self.copies.archive.clone()], self.copies.pack_entries), None))
     }

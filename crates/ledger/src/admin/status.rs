@@ -112,11 +112,8 @@ async fn lack(copies: &Copies, copying: Copying<'_>) -> Result<Option<String>> {
             return Ok(Some(format!("it still lacks the entry {position}")));
         }
     }
-    // A copy gets its last pack first, and its oldest one last.
-    for first in [copying.packs_newest_first().next(), copying.packs_newest_first().last()].into_iter().flatten() {
-        if !is_taken(target, &first.part(Part::Index)).await? {
-            return Ok(Some("it still lacks old entries".into()));
-        }
+    if let Some(first) = copying.oldest_lacking().await? {
+        return Ok(Some(format!("it still lacks old entries, from {first} on")));
     }
     let listed = BTreeSet::from_iter(target.list(BODIES).await?);
     for (queue, id, body) in chain.state().waiting() {

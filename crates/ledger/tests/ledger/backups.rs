@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use crate::rig::*;
@@ -139,4 +140,43 @@ async fn a_backup_of_a_cluster_that_was_killed_has_its_last_change() {
     rig.stop_all();
     let view = admin::backup(&rig.stopped_copies().await, Arc::<Disk>::default()).await.unwrap();
     assert_eq!(view.state().progress(QUEUE).last_published, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_fails_while_it_catches_up_leaves_no_gap() {
+    let (rig, term) = Rig::led(1).await;
+    let (out, copies, end) = (Arc::<Disk>::default(), rig.copies(), Cell::new(None));
+    let outage = async {
+        until("the first round", async || end.get() == Some(0)).await;
+        out.fail();
+        prove(&term, 1..=20).await;
+        rig.whole().await;
+        let (middle, has_failed) = (rig.archive.names("packs/").remove(6), AtomicBool::new(false));
+        out.spoil(move |kind, name| {
+            (kind == Kind::Write && name == middle && !has_failed.swap(true, SeqCst)).then(down)
+        });
+        until("the last round", async || end.get() == Some(20)).await;
+    };
+    let told = |view: Result<&View, &Error>| end.set(view.ok().map(|view| view.state().progress(QUEUE).last_published));
+    let following = async { admin::follow(&copies, out.clone(), Duration::from_secs(1), told).await };
+    tokio::select! { biased; () = outage => {}, () = following => {} }
+    rig.put_back(&nothing());
+    assert_proven(&rig.restore(&[&out], wishes(20, None)).await.unwrap(), 20).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_that_is_cut_short_at_any_write_can_be_run_again() {
+    let (live, term) = Rig::led(1).await;
+    prove(&term, 1..=5).await;
+    let backup = live.back_up().await;
+    let fork = |run| Wishes { fork: Some((LedgerId { made_ms: run, random: 2 }, 1)), now_ms: run, ..Wishes::default() };
+    for writes in 0.. {
+        let (trial, count) = (Rig::stopped(1, 4), AtomicU64::new(0));
+        trial.archive.spoil(move |kind, _| (kind == Kind::Write && count.fetch_add(1, SeqCst) >= writes).then(down));
+        if trial.restore(&[&backup], fork(5)).await.is_ok() {
+            return assert!(writes > 5);
+        }
+        trial.archive.heal();
+        assert_proven(&trial.restore(&[&backup], fork(6)).await.unwrap(), 5).await;
+    }
 }

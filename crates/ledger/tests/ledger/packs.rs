@@ -55,20 +55,32 @@ async fn a_leader_that_stalls_until_its_slot_is_freed_confirms_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_mirror_that_is_short_of_room_drops_only_what_the_archive_has() {
-    let (mut rig, term) = Rig::led(1).await;
+async fn a_pack_whose_entries_are_gone_holds_up_no_new_archive_no_backup_and_no_restore() {
+    let (rig, term) = Rig::led(1).await;
     prove(&term, 1..=20).await;
     rig.whole().await;
-    let entries = |disk: &Disk| Vec::from_iter(disk.names("packs/").into_iter().filter(|it| it.ends_with(".entries")));
-    let oldest = entries(&rig.archive).remove(0);
-    rig.archive.ruin(&oldest);
-    rig.hosts[0].archive.spoil(|kind, name| (kind == Kind::Write && name.contains("packs/")).then(down));
-    rig.options.is_short_of_room = Arc::new(|| true);
-    rig.start_all();
-    until("room", async || entries(&rig.hosts[0].disk).len() == 3).await;
-    assert_eq!(entries(&rig.hosts[0].disk)[0], oldest);
-    rig.hosts[0].archive.heal();
-    assert_proven(&rig.lead(0).await, 20).await;
+    let (lost, backup) = (rig.archive.names("packs/").remove(2), Arc::<Disk>::default());
+    rig.put_back(&[Snapshot::new()]);
+    rig.hosts[0].disk.edit(|objects| drop(objects.remove(&lost)));
+    admin::new_archive(&rig.stopped_copies().await).await.unwrap();
+    assert!(admin::status(&rig.stopped_copies().await).await.unwrap().copies.iter().all(|it| it.problem.is_some()));
+    assert!(refusal(admin::backup(&rig.stopped_copies().await, backup.clone()).await).contains("not whole"));
+    rig.put_back(&[Snapshot::new(), Snapshot::new()]);
+    let term = rig.restore(&[&backup], wishes(20, None)).await.unwrap();
+    assert_eq!(term.view().outcomes(QUEUE, 5..21).await.unwrap().len(), 16);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_status_fails_while_a_copy_lacks_any_pack() {
+    let (rig, term) = Rig::led(1).await;
+    prove(&term, 1..=20).await;
+    rig.whole().await;
+    let sound = rig.snapshots();
+    for name in rig.archive.names("packs/").into_iter().filter(|name| !name.ends_with(".state")) {
+        rig.put_back(&sound);
+        rig.archive.edit(|objects| drop(objects.remove(&name)));
+        assert!(admin::status(&rig.stopped_copies().await).await.unwrap().copies[0].problem.is_some(), "{name}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -137,3 +137,32 @@ async fn an_entry_that_another_ledgers_leader_has_left_in_the_archive_is_only_a_
         prove(&term, 1..=5).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn inits_that_overlap_make_one_sound_ledger() {
+    for lag_ms in 0..25 {
+        let rig = Rig::stopped(1, 4);
+        let copies = Copies::new(rig.archive.clone()).with_pack_entries(4);
+        let (first, second) = tokio::join!(admin::init(&copies, LEDGER, 1, None), async {
+            sleep(Duration::from_millis(lag_ms)).await;
+            admin::init(&copies, LedgerId { made_ms: 2, random: 2 }, 1, None).await
+        });
+        first.or(second).unwrap();
+        rig.start_all();
+        add_queue(&rig.lead(0).await, QUEUE).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_earlier_versions_mark_halts_a_ledger_that_lacks_its_ids() {
+    for skipped in [0, 5] {
+        let mut rig = Rig::stopped(1, 4);
+        rig.options.earlier_ids = [(QUEUE.into(), 5)].into();
+        admin::init(&rig.copies(), LEDGER, 1, Some([(QUEUE.into(), skipped)].into())).await.unwrap();
+        rig.start_all();
+        match skipped {
+            0 => assert!(rig.halt(0).await.contains("--last-id 5") && rig.ledger(0).bid().await.is_err()),
+            _ => add_queue(&rig.lead(0).await, QUEUE).await,
+        }
+    }
+}
