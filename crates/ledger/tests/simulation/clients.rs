@@ -1,5 +1,6 @@
 //! What a coordinator does with its ledger: it bids, saves clients' batches, publishes their outcomes, and answers reads.
 
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -7,8 +8,8 @@ use bytes::Bytes;
 use tokio::time::sleep;
 use tutti_ledger::{Error, Result, Sealed, Term, View};
 use tutti_records::{
-    Batch, BatchId, Cancel, Conditions, Digest, NewBatch, Outcome, QueueChange, QueueName, Reply, Request, Seed,
-    StateTransition, Subject, Tip, digest,
+    Batch, BatchId, Cancel, Change, Conditions, Digest, NewBatch, Outcome, QueueChange, QueueName, Reply, Request,
+    Seed, StateTransition, Subject, Tip, digest,
 };
 
 use crate::cluster::{Cluster, Coordinator};
@@ -64,7 +65,7 @@ impl User<'_> {
             if self.cluster.is_fenced.get() || !self.coordinator.may_bid.get() {
                 sleep(IDLE).await;
             } else if let Ok(term) = self.bid().await {
-                term.ended().await;
+                follow_changes(&term).await;
             }
         }
     }
@@ -180,9 +181,11 @@ impl User<'_> {
         self.submit(term, request).await.map(drop)
     }
 
+    /// Behind a slow prover, many batches wait.
     async fn keep_proving(self) {
+        let pause_ms_max = self.cluster.dice().one_of([120, 120, 1000]);
         loop {
-            let term = self.busy_term(120).await;
+            let term = self.busy_term(pause_ms_max).await;
             let _failure = self.prove(&term, self.cluster.dice().one_of(QUEUES)).await;
         }
     }
@@ -261,7 +264,30 @@ impl User<'_> {
     }
 }
 
-pub async fn read_body(view: &View, queue: &str, id: BatchId, batch: &Batch) -> Result<()> {
+/// Until the term ends, the changes that a scheduler hears must add up to the batches that wait.
+async fn follow_changes(term: &Term) {
+    let (mut changes, mut waiting) = (term.changes(), BTreeMap::new());
+    while let Some(change) = changes.recv().await {
+        match change {
+            Change::Saved { queue, id, batch } => drop(waiting.insert((queue, id), batch.is_cancelled())),
+            Change::Cancelled { queue, id } => drop(waiting.insert((queue, id), true)),
+            Change::Published { queue, last_published, .. } => {
+                waiting.retain(|it, _| it.0 != queue || it.1 > last_published)
+            }
+            Change::Queue { .. } => {}
+        }
+        let view = term.view();
+        let of_queue = |queue: &'static str| {
+            view.state().batches(queue).map(move |(id, it)| ((queue.into(), id), it.is_cancelled()))
+        };
+        assert!(
+            !changes.is_empty() || waiting == QUEUES.into_iter().flat_map(of_queue).collect(),
+            "WRONG CHANGES at {view:?}"
+        );
+    }
+}
+
+async fn read_body(view: &View, queue: &str, id: BatchId, batch: &Batch) -> Result<()> {
     let (body, seed) = view.body(queue, id).await?;
     assert!(body == body_of(batch.job, batch.bytes) && seed == seed_of(batch.job), "WRONG BODY for {id} of {queue}");
     Ok(())

@@ -34,7 +34,8 @@ pub enum Fault {
     Resign,
     Repair,
     ChangeMirrors,
-    Status,
+    /// A command that only reads takes some entry to be confirmed.
+    Inspect,
     /// The group goes back to older versions, or to nothing.
     GoBack,
     LoseObjects,
@@ -46,7 +47,7 @@ pub enum Fault {
 impl Fault {
     pub const HARMLESS: [Fault; 10] = {
         use Fault::*;
-        [Crash, Pause, Partition, BadCalls, Ambush, Bid, Resign, Repair, ChangeMirrors, Status]
+        [Crash, Pause, Partition, BadCalls, Ambush, Bid, Resign, Repair, ChangeMirrors, Inspect]
     };
     pub const FORGETFUL: [Fault; 4] = [Fault::GoBack, Fault::LoseObjects, Fault::DamageObjects, Fault::Double];
 }
@@ -99,7 +100,7 @@ impl Faults {
                 let is_lost = turn == Turn::Mirrors && dice.percent(50);
                 self.command(if is_lost { Command::MirrorsLost(count) } else { Command::Mirrors(count) });
             }
-            (Fault::Status, _) => self.command(Command::Status),
+            (Fault::Inspect, _) => self.command(dice.one_of([Command::Status, Command::Backup(Arc::default())])),
             (_, Turn::Nobody) => {}
             (Fault::Double, Turn::Archive) => {
                 let wins = |call: &Call| call.fills_slot().then_some(Fate::AlsoWins);

@@ -265,9 +265,7 @@ impl Story {
         let versions = self.faults.versions.borrow();
         for (number, disk) in cluster.disks.borrow_mut().iter_mut().enumerate() {
             *disk = Arc::default();
-            dice.any(versions.iter().filter(|_| dice.percent(70)))
-                .filter(|_| dice.percent(60))
-                .inspect(|it| disk.replace(it[number + 1].clone()));
+            dice.any(versions.iter()).filter(|_| dice.percent(60)).inspect(|it| disk.replace(it[number + 1].clone()));
         }
         let (archive, end) = dice.any(&self.whole_archives).expect("a round has ended").clone();
         let Some((objects, backup_end)) = dice.any(&self.backups).filter(|_| dice.percent(40)).cloned() else {
