@@ -200,21 +200,22 @@ fn an_abandoned_pack_does_not_stand_for_the_entries_that_a_restore_has_kept() {
         stage.fill_packs(&leader).await;
         let abandoned = stage.archive.snapshot();
         stage.restore(&earlier).await;
-        stage.finish().await;
-        stage.referee.expect_repairs();
+        stage.start_all().await;
+        stage.lead(0).await;
+        rest().await;
         stage.archive.replace(abandoned);
+        until_whole(&stage).await;
         stage.finish().await;
     });
 }
 
 #[test]
-fn a_mark_file_halts_nothing_while_the_only_mirror_is_silent() {
+fn a_hole_in_the_archive_halts_nothing_while_the_only_mirror_is_silent() {
     play(async || {
-        let (stage, leader) = Stage::with_mark_file().await;
-        let before = stage.archive.snapshot();
-        stage.prove_one(&leader).await;
+        let (stage, _) = Stage::new(1, 1).await;
+        let last = stored::slot_name(stage.referee.head().unwrap().mark.position);
         stage.stop_all();
-        stage.archive.replace(before);
+        stage.change_archive(|objects| objects.retain(|name, _| name == LABEL || *name == last));
         let successor = stage.start(0);
         stage.doom(&successor, Fate::Fails, |call| call.to == Place::Disk(0));
         sleep(Duration::from_secs(3)).await;

@@ -45,15 +45,7 @@ pub async fn rest() {
 impl Stage {
     /// Whole copies, and coordinator 0 as the leader. No call takes any time.
     pub async fn new(hosts: u8, mirrors: u8) -> (Stage, Rc<Coordinator>) {
-        Stage::of_shape(hosts, mirrors, false).await
-    }
-
-    pub async fn with_mark_file() -> (Stage, Rc<Coordinator>) {
-        Stage::of_shape(1, 1, true).await
-    }
-
-    async fn of_shape(hosts: u8, mirrors: u8, has_mark_files: bool) -> (Stage, Rc<Coordinator>) {
-        let shape = Shape { hosts, mirrors, pack_entries: PACK_ENTRIES, latency_ms_max: 0, has_mark_files };
+        let shape = Shape { hosts, mirrors, pack_entries: PACK_ENTRIES, latency_ms_max: 0, has_mark_files: false };
         let stage = Stage(Cluster::new(Dice::new(0), shape).await);
         stage.start_all().await;
         let leader = stage.lead(0).await;
