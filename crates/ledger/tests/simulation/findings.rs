@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::sleep;
+use tutti_ledger::Position;
 use tutti_records::{Cancel, Request};
 
 use crate::network::{Call, Fate, Place, UNREADABLE};
@@ -196,14 +197,18 @@ fn a_restore_passes_over_a_mirror_that_lacks_its_older_packs() {
 fn an_abandoned_pack_does_not_stand_for_the_entries_that_a_restore_has_kept() {
     play(async || {
         let (stage, leader) = Stage::new(1, 1).await;
-        let earlier = stage.versions();
+        let (earlier, kept) = (stage.versions(), stage.referee.head().unwrap().mark.position);
+        let first = Position { slot: kept.slot - kept.slot % PACK_ENTRIES, ..kept };
         stage.fill_packs(&leader).await;
-        let abandoned = stage.archive.snapshot();
+        let abandoned = stage.archive.snapshot().remove_entry(&stored::pack_name(first, "index"));
         stage.restore(&earlier).await;
         stage.start_all().await;
         stage.lead(0).await;
         rest().await;
-        stage.archive.replace(abandoned);
+        stage.change_archive(|objects| {
+            objects.remove(&stored::slot_name(first)).unwrap();
+            objects.extend(abandoned);
+        });
         until_whole(&stage).await;
         stage.finish().await;
     });
