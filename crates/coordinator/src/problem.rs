@@ -86,6 +86,10 @@ impl Problem {
         Problem { blames_ledger: true, ..Problem::unavailable(detail) }
     }
 
+    pub fn is_unavailable(&self) -> bool {
+        self.status == StatusCode::SERVICE_UNAVAILABLE
+    }
+
     pub fn damaged_state() -> Self {
         Problem::unavailable("this coordinator's memory is damaged, and it will restart; ask another").public()
     }

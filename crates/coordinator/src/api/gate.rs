@@ -79,6 +79,11 @@ fn admit(node: &Node, request: &Request) -> Answer<()> {
     authorize(request.extensions().get(), request.method(), request.uri().path())?;
     check_origin(request)?;
     let Some((_, route)) = split_path(request.uri().path()) else { return Ok(()) };
+    let is_direct = request.extensions().get::<Caller>().is_none_or(|caller| caller.via.is_none());
+    // The leader that a standby still knows of may have been started again at the same address.
+    if !is_direct && !node.has_started() {
+        return Err(super::forward::misdirected());
+    }
     check_ledger_is_meant(node, request)?;
     match route[..] {
         // These routes can give the first verifying keys without the ledger. They make the check themselves for any others.
@@ -87,7 +92,6 @@ fn admit(node: &Node, request: &Request) -> Answer<()> {
         ["status" | "cluster"] => return check_started(node),
         _ => check_may_answer(node)?,
     }
-    let is_direct = request.extensions().get::<Caller>().is_none_or(|caller| caller.via.is_none());
     if is_direct
         && matches!(route[..], ["batches", ..])
         && let Some(why) = node.why_unfit()

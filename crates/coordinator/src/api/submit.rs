@@ -243,8 +243,8 @@ async fn save(node: &Node, leader: &Arc<Leader>, upload: &Upload) -> Result<Resp
             if let Err(problem) = upload.sealed().await {
                 return Ok(problem.into_response());
             }
-            let restored = Problem::unavailable("the ledger was restored while the batch came; send it again").public();
-            return refuse_unless_saved(node, leader, upload, |_| restored.clone()).await;
+            let unconfirmed = Problem::no_answer("the ledger cannot confirm this repeat; send it again").public();
+            return refuse_unless_saved(node, leader, upload, |_| unconfirmed.clone()).await;
         }
         Err(error) => return Ok(Problem::from(error).into_response()),
     }
@@ -281,7 +281,11 @@ async fn refuse_unless_saved(
     let view = match node.ledger.fresh().await {
         Ok(view) if leader.is_leading_in(&view) => view,
         Ok(_) => return Err(Unanswered::Undelivered),
-        Err(error) => return Ok(Problem::from(error).into_response()),
+        // Neither 503 says whether another copy was saved, and the refusal names what stopped this one.
+        Err(error) => {
+            let own = Some(refusal(&leader.term.view())).filter(Problem::is_unavailable);
+            return Ok(own.unwrap_or_else(|| error.into()).into_response());
+        }
     };
     let answer = async {
         match Repeat::find(view.clone(), &upload.queue, &upload.terms).await? {

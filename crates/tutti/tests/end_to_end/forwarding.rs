@@ -1,5 +1,6 @@
 //! What a coordinator does with a request that a standby has passed on, or that was held up on its way.
 
+use rustix::process::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tutti_client::{Client, QueueSettings};
 use tutti_net::Connector;
@@ -38,6 +39,26 @@ async fn a_batch_that_was_held_up_until_a_later_term_is_not_saved() {
     assert_eq!(cluster.client.status().await.unwrap().last_accepted, 0);
     assert_eq!(forward(&cluster, epoch, &batch).await, "202");
     cluster.proof(1).await;
+}
+
+/// The standby must look for the leader again, and not tell its client that some coordinator is starting.
+#[tokio::test]
+async fn a_request_for_a_leader_that_has_been_started_again_is_sent_back() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let (batch, epoch) = (cluster.generate(1), cluster.client.status().await.unwrap().epoch);
+    let address = cluster.flag("coordinator-0", "--listen");
+    cluster.end("coordinator-0", Signal::TERM).await;
+    // The request is held until the coordinator has opened its keys, which is just before it has started.
+    let away = cluster.dir().join("unmounted");
+    std::fs::rename(cluster.archive(), &away).unwrap();
+    cluster.restart("coordinator-0", &[]);
+    eventually("it listens", async || std::net::TcpStream::connect(&address).is_ok()).await;
+    let mount = async {
+        eventually("it says that it waits", async || cluster.status_code("coordinator-0", "/readyz").await.is_some())
+            .await;
+        std::fs::rename(&away, cluster.archive()).unwrap();
+    };
+    assert_eq!(tokio::join!(forward(&cluster, epoch, &batch), mount).0, "421");
 }
 
 /// Stands for a slow link to a coordinator. It gives the first request that it gets, and never answers.

@@ -75,9 +75,18 @@ fn the_example_settings_are_all_that_each_daemon_needs() {
     let dir = Folder::new();
     let settings =
         deployed("tutti.toml").replace("/etc/tutti", "nowhere").replace("/var/lib", ".").replace("/mnt", ".");
-    std::fs::write(dir.path().join("tutti.toml"), settings).unwrap();
+    std::fs::write(dir.path().join("tutti.toml"), &settings).unwrap();
     // A coordinator finds itself in the list by its host's name, and this host has another.
     for daemon in ["worker", "coordinator --advertise coordinator-0:7701", "ledger status"] {
+        fails_saying(&mut tutti(dir.path(), &format!("{daemon} --config tutti.toml")), "nowhere/credentials");
+    }
+    let with_members = |line: &str| match line.strip_prefix("# ") {
+        Some(setting) if line.contains("# For members") => format!("{setting}\n"),
+        _ if line.starts_with("archive =") => String::new(),
+        _ => format!("{line}\n"),
+    };
+    std::fs::write(dir.path().join("tutti.toml"), String::from_iter(settings.lines().map(with_members))).unwrap();
+    for daemon in ["coordinator --advertise coordinator-0:7701", "ledger", "ledger status"] {
         fails_saying(&mut tutti(dir.path(), &format!("{daemon} --config tutti.toml")), "nowhere/credentials");
     }
 }

@@ -33,6 +33,9 @@ spec:
             - worker
             - {{ include "tutti.keys" . }}
             - --data-dir=/var/lib/tutti
+            {{- if not $values.disk.storageClass }}
+            - --disk={{ div (include "tutti.bytes" $values.disk.size) 1048576 }}
+            {{- end }}
             - --coordinators={{ include "tutti.coordinators" . }}
             - --join-token-file=/etc/tutti/credentials/join-token
             - --host=$(NODE_NAME)
