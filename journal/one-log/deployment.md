@@ -31,6 +31,5 @@ program, or earlier data and no mirror.
 
 ## Not solved
 
-- A worker on the node's own disk counts all its free space. A cure needs a flag that bounds the key cache. A storage class avoids the fault.
 - Kubernetes ignores zones when it shrinks the fleet. A cure needs a scaler that may annotate pods.
 - No alert watches the pod or the service that follows with a backup, since it serves no metrics.
