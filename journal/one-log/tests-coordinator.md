@@ -32,3 +32,4 @@ Files are in `crates/tutti/tests/end_to_end`, unless a crate is named. A test th
 | The tests with a restore in `chain`, `changing_keys`, `queues` and `rewinding` | The same names. They take the backup before they kill the coordinator, since a backup ends at an attested entry |
 | `queues`: the four tests of a leader without keys | The same names. Two coordinators lose their disks, where before one ran alone, which most mirrors now forbid |
 | `hiding`: both tests | The same names. A seed is deleted with its body, so they pause the workers to read it |
+| `files::no_output_replaces_a_ledger_or_its_backup`, `a_backup_is_not_put_in_the_place_of_a_stream` | The same names, for backups that are folders |

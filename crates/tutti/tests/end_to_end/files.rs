@@ -406,10 +406,10 @@ fn dots_name_neither_a_queue_nor_a_worker() {
 async fn no_output_replaces_a_ledger_or_its_backup() {
     let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     cluster.prove(1).await;
+    succeeds(&mut cluster.ledger("backup --out backup"));
     cluster.end("coordinator-0", rustix::process::Signal::KILL).await;
-    let data_dir = cluster.data_dir("coordinator-0");
-    succeeds(cluster.tutti("ledger backup --out backup --data-dir").arg(&data_dir));
-    for file in [cluster.dir().join("backup"), data_dir.join("ledger.redb")] {
+    for copy in [cluster.dir().join("backup"), cluster.archive(), cluster.data_dir("coordinator-0")] {
+        let file = copy.join("chain/label");
         let before = fs::read(&file).unwrap();
         fails_saying(cluster.tutti("generate --seed 2 --out").arg(&file), "would destroy");
         assert!(fs::read(&file).unwrap() == before);
@@ -425,9 +425,9 @@ async fn a_backup_is_not_put_in_the_place_of_a_stream() {
     let link = cluster.dir().join("link");
     symlink("/proc/self/fd/1", &link).unwrap();
     for out in ["link", "-"] {
-        let mut backup = cluster.tutti(&format!("ledger backup --out {out} --data-dir"));
-        backup.arg(cluster.data_dir("coordinator-0")).stdout(File::create(cluster.dir().join("redirected")).unwrap());
-        fails_saying(&mut backup, "must name a file");
+        let mut backup = cluster.stopped_ledger(&format!("backup --out {out}"));
+        backup.stdout(File::create(cluster.dir().join("redirected")).unwrap());
+        fails_saying(&mut backup, "a backup is a folder or a bucket");
     }
     assert!(link.is_symlink());
 }
