@@ -49,7 +49,8 @@ def bad_proofs(history):
     events = [event for event in history.events["outcome"] if event["outcome"]["state"] == "published"]
     receipts = [event["outcome"] for event in events]
     keys = [history.key_set_of(receipt).get("key") for receipt in receipts]
-    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+    # Another run's workers may be proving beside this, at the lowest priority.
+    with ProcessPoolExecutor(math.ceil(len(os.sched_getaffinity(0)) / 4), initializer=os.nice, initargs=(19,)) as pool:
         reasons = list(pool.map(rejection, keys, receipts))
     return [
         ("P2", event, f"the proof of id {event['outcome']['batch_id']} is rejected: {why}")
