@@ -74,6 +74,7 @@ None of these changes a modelled rule.
 | A backup ends at an attested entry | Or at one that the archive and most mirrors hold | That is what confirmed means. A cluster that was killed within 100 ms of a `Publish` could otherwise not be backed up: the attested state still waited for a body that was gone |
 | A restore keeps, or brings back, idempotency keys | A key is free while its id shows as lost | Its client is told to send the batch again, and got 202 with the lost id |
 | A mirror that is short of room drops old `.entries` | It drops nothing, and its disk refuses bodies in the end | The archive then had the only copy, so its loss alone lost outcomes, against the fault model |
+| The leader appends `Found` when it sees an abandoned proof | Until a batch has been saved after a restore, a term searches before it serves, and no fresh view is given without such a term | A client that retried through the outage got a second id, in the moment before its proof came back |
 | `Mirrors` is appended by the leader, at a call | The command takes a term of its own | That also works on stopped disks and with `--lost`, so there is one way and not two. It costs one takeover |
 | Each new leader races the archive | The race runs beside the term | SeaweedFS 4.18 takes 8 s over four rival creates. Meanwhile the mirrors refuse a second entry |
 | A fork imports a backup | It is a restore into an empty archive, whose `Gap` has a new id | No second path through the entries |

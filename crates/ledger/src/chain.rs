@@ -117,6 +117,14 @@ impl Chain {
         Label { ledger: self.state().ledger(), era: self.state().restores().last().map_or(0, |restore| restore.era) }
     }
 
+    /// Whether a restore has abandoned entries, and no batch has been saved since. No leader may have searched those yet.
+    pub fn is_just_restored(&self) -> bool {
+        self.state()
+            .restores()
+            .last()
+            .is_some_and(|restore| restore.era > 0 && restore.last_ids.covers(&self.state().last_ids()))
+    }
+
     /// The markers that close this chain's earlier eras.
     pub fn markers(&self) -> Vec<u64> {
         self.tip.closed.iter().map(|last| last.position.era + 1).collect()

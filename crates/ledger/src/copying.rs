@@ -89,9 +89,15 @@ impl<'a> Copying<'a> {
         Ok(is_lacking)
     }
 
-    pub async fn lacks_pack_before_last(&self) -> Result<bool> {
-        let Some(first) = self.packs_newest_first().nth(1) else { return Ok(!self.chain.tip.closed.is_empty()) };
-        Ok(Index::get(&*self.target, first).await?.is_none())
+    /// A copy that was emptied lacks the oldest pack, and one that was put back lacks the pack before the last.
+    pub async fn seems_to_lack_packs(&self) -> Result<bool> {
+        for first in self.packs_newest_first().nth(1).into_iter().chain(self.runs().next()) {
+            let is_pack = self.chain.has_packed(first, self.sources.pack_entries);
+            if !object::is_taken(&*self.target, &if is_pack { first.part(Part::Index) } else { first.name() }).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Copies every waiting body that it can, and returns the first fault.

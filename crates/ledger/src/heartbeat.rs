@@ -32,6 +32,8 @@ pub enum Role {
 pub struct Heartbeat {
     pub from: u8,
     pub role: Role,
+    /// Whether it leads, and has yet to bring back what it can of the entries that a restore has abandoned.
+    pub is_salvaging: bool,
     pub confirmed: Option<Mark>,
     pub leader_silence: Duration,
     /// Rises whenever the sender has seen something beyond its confirmed entry that nobody confirms.

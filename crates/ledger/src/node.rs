@@ -51,6 +51,7 @@ pub struct Node {
     pub body_fault: Signal<Option<Fault>>,
     pub is_closed: Signal<bool>,
     pub has_panicked: Signal<bool>,
+    pub is_salvaging: Signal<bool>,
 }
 
 pub struct Status {
@@ -109,8 +110,18 @@ impl Node {
             record: Bytes::new(),
             warnings: BTreeMap::new(),
         };
-        let (role, doubts, is_surveyed, is_probed, wants_survey, marked, body_fault, is_closed, has_panicked) =
-            Default::default();
+        let (
+            role,
+            doubts,
+            is_surveyed,
+            is_probed,
+            wants_survey,
+            marked,
+            body_fault,
+            is_closed,
+            has_panicked,
+            is_salvaging,
+        ) = Default::default();
         let log = Log { earlier_ids: options.earlier_ids.clone(), ..Log::new(sources, options.cache.clone()) };
         let status = Mutex::new(status);
         Node {
@@ -129,6 +140,7 @@ impl Node {
             body_fault,
             is_closed,
             has_panicked,
+            is_salvaging,
         }
     }
 
@@ -306,6 +318,17 @@ impl Node {
         })
     }
 
+    /// The epoch of the able leader that is heard now, unless that is still salvaging.
+    pub fn epoch_in_service(&self) -> Option<u64> {
+        let number = self.leader().0?;
+        let heard =
+            self.mirror.gossip.read(|it| it.heard.get(&number).map(|heard| (heard.beat.role, heard.beat.is_salvaging)));
+        match heard.unwrap_or_else(|| (self.role.get(), self.is_salvaging.get())) {
+            (Role::Leading { epoch }, false) => Some(epoch),
+            _ => None,
+        }
+    }
+
     fn warnings(&self) -> Vec<String> {
         let warnings = &mut self.status.lock().warnings;
         warnings.retain(|_, (_, lapses)| lapses.is_none_or(|lapses| Instant::now() < lapses));
@@ -319,6 +342,7 @@ impl Node {
         Heartbeat {
             from: self.options.number,
             role: self.role.get(),
+            is_salvaging: self.is_salvaging.get(),
             confirmed: self.log.chain().map(|chain| chain.head()),
             leader_silence: self.leader().1,
             doubts: self.doubts.get(),

@@ -18,10 +18,12 @@ use crate::layout::{self, Position};
 use crate::tenure::Tenure;
 use crate::waiting::{PATIENCE, within};
 
+const FIRST_TRIES_MAX: u64 = 10;
+
 /// Searches whenever a copy lists other abandoned entries than before, and whenever a batch that was in doubt has got its
 /// outcome, which may be that it is lost.
 pub async fn keep_salvaging<F: Future<Output = Result<Reply>>>(tenure: &Tenure, submit: impl Fn(Request) -> F) {
-    let (node, mut searched) = (&tenure.node, None);
+    let (node, mut searched, mut tries) = (&tenure.node, None, 0);
     if tenure.chain().label().era == 0 {
         return std::future::pending().await;
     }
@@ -42,6 +44,13 @@ pub async fn keep_salvaging<F: Future<Output = Result<Reply>>>(tenure: &Tenure, 
         if now != searched && search(tenure, &chain, &stores, &submit).await.is_ok() {
             searched = now;
         }
+        // A copy that keeps failing must not keep the ledger out of service.
+        tries += 1;
+        if searched.is_none() && tries < FIRST_TRIES_MAX {
+            sleep(node.options.periods.heartbeat).await;
+            continue;
+        }
+        node.is_salvaging.set(false);
         let _ = timeout(node.options.periods.tend, node.log.until(|later| in_doubt(later) != in_doubt(&chain))).await;
         sleep(node.options.periods.heartbeat).await;
     }

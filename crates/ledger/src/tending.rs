@@ -107,7 +107,8 @@ impl Tender {
         }
         copying.heading().await?;
         let loose = layout::loose(&*copying.target).await?;
-        if copying.last_pack(Check::Names).await? && copying.lacks_pack_before_last().await? {
+        copying.last_pack(Check::Names).await?;
+        if copying.seems_to_lack_packs().await? {
             self.has_fallen_behind.set(true);
         }
         let bodies = copying.bodies(Check::Names).await;

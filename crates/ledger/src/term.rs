@@ -50,6 +50,7 @@ impl Term {
     pub(crate) fn begin(node: &Arc<Node>, freshness: &Arc<Freshness>, chain: Arc<Chain>, appender: Appender) -> Term {
         let (epoch, appender) = (chain.state().epoch(), Arc::new(appender));
         node.status.lock().appender = Arc::downgrade(&appender);
+        node.is_salvaging.set(chain.is_just_restored());
         node.role.set(Role::Leading { epoch });
         let (told, (work, has_ended)) = (Mutex::new(Told { chain, listeners: Vec::new() }), Default::default());
         let tenure = Arc::new(Tenure { node: node.clone(), epoch, appender, work, told, has_ended });

@@ -167,6 +167,9 @@ async fn work_out(copies: &Copies, from: &[Arc<dyn Store>], wishes: &Wishes, is_
         );
         return Err(Error::Refused(why));
     }
+    if wishes.last_ids.iter().any(|(_, id)| id == BatchId::MAX) {
+        return Err(Error::Refused("that --last-id leaves no id to give out".into()));
+    }
     let mut lose = Vec::new();
     for (queue, id, body) in
         state.waiting().filter(|&(queue, id, _)| state.batch(queue, id).is_some_and(|it| !it.is_cancelled()))

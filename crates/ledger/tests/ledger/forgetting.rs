@@ -24,6 +24,14 @@ async fn mirrors_that_are_emptied_or_put_back_are_refilled() {
 async fn a_mirror_that_is_emptied_under_its_process_is_refilled() {
     let (rig, term) = Rig::led(1).await;
     prove(&term, 1..=9).await;
+    rig.whole().await;
+    // The mirror may have made its next pack before it is next tended.
+    rig.hosts[0]
+        .disk
+        .edit(|objects| objects.retain(|name, _| !name.contains("packs/0000000000000000/0000000000000000")));
+    let began = tokio::time::Instant::now();
+    rig.whole().await;
+    assert!(began.elapsed().as_secs() < 30);
     rig.hosts[0].disk.objects.replace(Snapshot::new());
     rig.whole().await;
     prove(&term, 10..=10).await;

@@ -218,3 +218,25 @@ async fn a_lost_batch_that_is_sent_again_is_saved_and_not_acknowledged_under_its
         assert_eq!(save(&term, "lost").await, Ok(Accepted::Repeat(2)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_client_hears_of_a_loss_whose_proof_the_restore_has() {
+    let rig = Rig::stopped(3, 256);
+    admin::init(&rig.copies(), LEDGER, 3, None).await.unwrap();
+    rig.start_all();
+    let term = rig.lead(0).await;
+    add_queue(&term, QUEUE).await;
+    prove(&term, 1..=3).await;
+    rig.whole().await;
+    rig.stop_all();
+    rig.disks().for_each(|disk| disk.names("log/")[4..6].iter().for_each(|name| disk.ruin(name)));
+    admin::plan_restore(&rig.stopped_copies().await, vec![], wishes(3, None)).await.unwrap().carry_out().await.unwrap();
+    rig.start_all();
+    let repeat = async {
+        let term = rig.lead(0).await;
+        (save(&term, "batch 3").await, term)
+    };
+    let ((repeat, _term), view) = tokio::join!(repeat, rig.fresh(1));
+    assert_eq!(repeat, Ok(Accepted::Repeat(3)));
+    assert_eq!(outcome(&view, 3).await, Some(Outcome::Proof(proof(3))));
+}
