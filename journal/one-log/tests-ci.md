@@ -22,6 +22,8 @@ coordinators beside three members, it now has three coordinators and a folder.
 | `ledger-two-old-disks-replayed` | `ledger-two-old-disks` and `folder-old*`. **The leader keeps its disk,** since both groups would otherwise forget at once |
 | `ledger-flipped-bit` | `bodies-damaged`: each copy in turn is the only sound one, and then every copy has a bad bit. **It no longer demands that `ledger status` names the damage while the batch waits,** since a copy reads only one object in 5 s |
 | `ledger-bad-bit`, and `bits.py` on etcd's records | `ledger-bad-bit`, `mirror-bad-bit` and `bits.py`, on every kind of file of every copy. The guard's sleep is gone |
+| `cut-waiting-*` | The coordinator is cut off from the other mirrors too. One that lacks only the archive still hears of every outcome, and its stream goes on delivering them |
+| `cut-one-port-*` on the leader's API port | No node dials that port, so that cut lost no packet |
 | `coordinators-kill` | `mirrors-empty-disks`, beside `-old-` and `-kept-` |
 | `cut-leader-from-ledger`, `cut-leader-to-etcd-*`, `cut-leader-to-guards-*` | `cut-leader-from-members`, `cut-leader-to-members-*`, `cut-leader-to-mirrors-*` |
 | `all-old`, `all-empty`, `all-uneven`, `all-twice`, `all-while-coming-back`, `all-resumed` | `mirrors-*` of the same names, now with no operator. With members, one member goes too. All members go in `archive-old`, `archive-empty` and `both-*` |
