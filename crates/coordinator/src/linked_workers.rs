@@ -4,6 +4,7 @@
 //! latest few are kept.
 
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
@@ -21,6 +22,8 @@ pub(crate) struct LinkedWorkers {
     links_made: AtomicU64,
     /// Whether any worker has followed a leader of this coordinator's ledger, since this process started.
     has_any_served: AtomicBool,
+    /// The file that tells a later start so, unless an earlier one has written it.
+    unwritten_note: Option<PathBuf>,
 }
 
 /// What is known of one link.
@@ -49,6 +52,10 @@ pub(crate) struct Counts {
 }
 
 impl LinkedWorkers {
+    pub fn new(data_dir: &Path) -> Self {
+        Self { unwritten_note: Some(data_dir.join("ledger-in-use")).filter(|note| !note.exists()), ..Self::default() }
+    }
+
     pub fn add<'a>(&'a self, worker: &'a str, certificate_expires: OffsetDateTime) -> Entry<'a> {
         let number = self.links_made.fetch_add(1, Relaxed);
         let replaced = CancellationToken::new();
@@ -66,6 +73,11 @@ impl LinkedWorkers {
 
     pub fn has_any_served(&self) -> bool {
         self.has_any_served.load(Relaxed)
+    }
+
+    /// The same, but since this coordinator's disk was new.
+    pub fn has_any_ever_served(&self) -> bool {
+        self.has_any_served() || self.unwritten_note.is_none()
     }
 
     /// Whether workers are linked, and all say that they serve another ledger. So no worker's word can silence a coordinator
@@ -97,7 +109,14 @@ impl LinkedWorkers {
 
 impl Entry<'_> {
     pub fn note_led_in(&self, epoch: Option<u64>) {
-        self.table.has_any_served.fetch_or(epoch.is_some(), Relaxed);
+        let is_first = epoch.is_some() && !self.table.has_any_served.swap(true, Relaxed);
+        if let Some(note) = self.table.unwritten_note.clone().filter(|_| is_first) {
+            tokio::task::spawn_blocking(move || {
+                if let Err(error) = std::fs::write(&note, "") {
+                    tracing::warn!(%error, "cannot write {}, so a restart may wait for a worker", note.display());
+                }
+            });
+        }
         self.update(|link| link.led_in = epoch);
     }
 

@@ -100,7 +100,7 @@ impl Node {
             connector,
             credentials,
             tokens: watch::Sender::new(Tokens::load(&options.credentials)?),
-            workers: LinkedWorkers::default(),
+            workers: LinkedWorkers::new(&options.data_dir),
             uploads: Uploads::new(&options),
             reads: Turns::new(),
             scrapes: Scrapes::default(),

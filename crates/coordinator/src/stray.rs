@@ -22,7 +22,7 @@ pub(crate) fn why_unserved(node: &Node) -> Option<&'static str> {
 
 /// Why a batch that this coordinator's ledger lacks may have been saved all the same.
 pub(crate) fn why_in_doubt(node: &Node) -> Option<&'static str> {
-    (awaits_worker(node) || (!node.workers.has_any_served() && is_unused(node))).then_some(MAY_BE_STRAY)
+    (awaits_worker(node) || is_unused(node)).then_some(MAY_BE_STRAY)
 }
 
 /// Whether this is a lone coordinator that needs workers, and has had none since this process started.
@@ -30,7 +30,9 @@ pub(crate) fn awaits_worker(node: &Node) -> bool {
     node.options.coordinators.len() <= 1 && node.options.workers_needed > 0 && !node.workers.has_any_served()
 }
 
+/// Whether the ledger has given out no id, and no worker has ever served it here.
 fn is_unused(node: &Node) -> bool {
     let view = node.ledger.confirmed().borrow().clone();
-    view.is_none_or(|view| view.state().standings().all(|(_, standing)| standing.progress.last_accepted == 0))
+    !node.workers.has_any_ever_served()
+        && view.is_none_or(|view| view.state().standings().all(|(_, standing)| standing.progress.last_accepted == 0))
 }

@@ -121,8 +121,10 @@ async fn a_slow_archive_does_not_take_the_status_away() {
     cluster.prove(1).await;
     slow_down_label(cluster.dir(), Duration::from_millis(4500));
     // Until its first slow answer, the archive looks just like one that is down.
-    let answers = async || cluster.status_code("coordinator-0", "/v1/status").await == Some(200);
-    eventually("the archive has answered", answers).await;
+    for path in ["/v1/status", "/readyz"] {
+        eventually("the archive has answered", async || cluster.status_code("coordinator-0", path).await == Some(200))
+            .await;
+    }
     for _ in 0..2 {
         assert_eq!(cluster.request("coordinator-0", "GET", "/v1/status").send().await.unwrap().status(), 200);
     }

@@ -155,7 +155,7 @@ async fn a_fork_has_the_backups_proofs_and_never_touches_the_live_ledger() {
     assert_eq!([trial.prove(2).await.batch_id, trial.prove(3).await.batch_id, live.prove(4).await.batch_id], [2, 3, 2]);
 
     let backup = live.dir().join("backup");
-    fails_saying(trial.ledger("backup --out").arg(&backup), "another ledger");
+    fails_saying(trial.ledger("backup").arg("--out").arg(&backup), "another ledger");
     assert!(has(&live, "backup", 1, 0));
 }
 
