@@ -217,7 +217,8 @@ async fn heed(node: &Arc<Node>, labelled: Labelled, own: Option<Option<Label>>) 
         (Labelled::Absent, _) => return Err(Error::Unavailable(NO_LABEL.into())),
     };
     if node.copies.ledger.get().is_some_and(|&ledger| ledger != label.ledger) {
-        let advice = "check --archive and --ledger. To keep the archive's ledger, restart with an empty --data-dir";
+        let advice = "check --archive and --ledger. To keep this coordinator's ledger, run `tutti ledger init --new-archive` on an \
+                      empty archive. To keep the archive's, move --data-dir aside and restart";
         return Err(Error::Unavailable(format!(
             "it holds another ledger than this coordinator's --data-dir; {advice}"
         )));

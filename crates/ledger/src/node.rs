@@ -306,7 +306,13 @@ impl Node {
     /// The able leader that is heard now, and the time since any was.
     pub fn leader(&self) -> (Option<u8>, Duration) {
         if matches!(self.role.get(), Role::Leading { .. }) && self.trouble().is_none() {
-            self.status.lock().led = Instant::now();
+            // Trouble shows only a while after the other mirrors have fallen silent, and that while counts as silence too.
+            let others_needed = self.log.chain().map_or(0, |chain| usize::from(chain.tip.needs.after / 2));
+            let mut status = self.status.lock();
+            let mut answered = Vec::from_iter(status.mirrors.values().filter_map(|(at, _)| *at));
+            answered.sort_unstable();
+            let most_answered = others_needed.checked_sub(1).and_then(|nth| answered.iter().rev().nth(nth));
+            status.led = most_answered.copied().unwrap_or_else(Instant::now);
             return (Some(self.options.number), Duration::ZERO);
         }
         let led = self.status.lock().led.elapsed();

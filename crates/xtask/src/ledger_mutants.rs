@@ -100,7 +100,7 @@ const MUTATIONS: &[Mutation] = &[
     change(
         "FreeBeforePack",
         TENDING,
-        "if copying.last_pack(Check::Names)",
+        "copying.last_pack(Check::Names)",
         "let is_freed = |it: &&Position| $on && chain.has_packed(**it, node.options.pack_entries);
         copying.delete(Vec::from_iter(loose.iter().filter(is_freed).map(|it| it.name())).into_iter()).await?; $code",
     ),

@@ -78,7 +78,9 @@ async fn batch_json(call @ Call { node, queue, .. }: &Call) -> Answer<Bytes> {
         // Without contact, the outcome could come unnoticed.
         tokio::select! {
             _ = timeout(wait, node.until_confirmed(has_outcome)) => {}
-            () = node.contact.broken() => {}
+            () = node.contact.broken() => {
+                return Err(Problem::no_answer("this coordinator has lost contact with the ledger; ask another"));
+            }
         }
         view = node.confirmed()?;
     }

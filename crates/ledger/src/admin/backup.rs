@@ -59,9 +59,11 @@ pub async fn follow(
 }
 
 async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, check: Check) -> Result<View> {
-    let (mut survey, mut chain) = settled_end(copies, log).await?;
     let out: Arc<dyn Store> = Arc::new(Bounded(out.clone()));
-    let end = refuse_stranger(&survey, &chain, &*out).await.map_err(|error| error.of(BACKUP))?;
+    // The backup's end is read first, since another backup to the same place may be moving it.
+    let end = backup_end(&*out).await.map_err(|fault| Error::from(fault).of(BACKUP))?;
+    let (mut survey, mut chain) = settled_end(copies, log).await?;
+    refuse_stranger(&survey, &chain, &*out, end).await.map_err(|error| error.of(BACKUP))?;
     if check == Check::Names && end == Some(chain.head()) {
         return Ok(View::offline(chain, survey.sources, None));
     }
@@ -99,7 +101,9 @@ async fn copy(copying: &Copying<'_>, check: Check, end: Option<Mark>) -> Result<
     if copying.entries(&loose, check, |_| false).await? == Filled::Forked {
         return Err(off_the_chain());
     }
-    copying.target.put(BACKUP_END, object::wrap(&encode(&copying.chain.head()))).await?;
+    if backup_end(&*copying.target).await? < Some(copying.chain.head()) {
+        copying.target.put(BACKUP_END, object::wrap(&encode(&copying.chain.head()))).await?;
+    }
     copying.free_slots(&loose).await?;
     copying.sweep().await.map(|()| packs)
 }
@@ -130,16 +134,15 @@ async fn settled_end(copies: &Copies, log: &Log) -> Result<(Survey, Arc<Chain>)>
     Ok((survey, chain))
 }
 
-/// Labels an empty place, and refuses one that holds anything but a part of this chain. Returns its end.
-async fn refuse_stranger(survey: &Survey, chain: &Chain, out: &dyn Store) -> Result<Option<Mark>> {
+/// Labels an empty place, and refuses one that holds anything but a part of this chain.
+async fn refuse_stranger(survey: &Survey, chain: &Chain, out: &dyn Store, end: Option<Mark>) -> Result<()> {
     out.create(LABEL, chain.label().object()).await?;
     if crate::label::get(out).await?.label().is_some_and(|label| label.ledger != chain.label().ledger) {
         return Err(Error::Refused("--out holds another ledger; give an empty place".into()));
     }
-    let end = backup_end(out).await?;
     match end {
         Some(end) if !survey.sources.is_on(chain, end).await? => Err(off_the_chain()),
-        _ => Ok(end),
+        _ => Ok(()),
     }
 }
 
@@ -153,9 +156,21 @@ fn off_the_chain() -> Error {
 
 /// Reads every entry and every waiting body of a backup, and returns the ledger that the backup holds.
 pub async fn check(backup: Arc<dyn Store>) -> Result<View> {
+    let backup = Arc::new(Bounded(backup));
+    for _ in 1..LOOKS_MAX {
+        // A backup that follows the ledger deletes the bodies that its earlier end needed.
+        let (end, result) = (backup_end(&*backup).await?, check_once(backup.clone()).await);
+        if result.is_ok() || backup_end(&*backup).await? == end {
+            return result;
+        }
+    }
+    check_once(backup).await
+}
+
+async fn check_once(backup: Arc<dyn Store>) -> Result<View> {
     let no_ledger = || Error::Refused("there is no backup of a ledger in that place".into());
     let ledger = label(&*backup).await.map_err(|error| error.of(BACKUP))?.ok_or_else(no_ledger)?.ledger;
-    let copies = Copies::new(Arc::new(Bounded(backup))).of_ledger(ledger);
+    let copies = Copies::new(backup).of_ledger(ledger);
     let sources = copies.sources();
     let chain = match backup_end(&*copies.archive).await? {
         Some(end) => sources.trace(end, &[], &[]).await?,

@@ -49,7 +49,13 @@ async fn claim_id(copies: &Copies, ledger: LedgerId, mirrors: u8) -> Result<Ledg
     let (archive, start) = (Bounded(copies.archive.clone()), Edit::Start { ledger, mirrors, old_slot: None });
     let first = Slot { entry: Entry::new(ledger, Position::default(), None, vec![start]), parent: None };
     archive.create(&Position::default().name(), first.object()).await?;
-    Ok(Slot::get(&archive, Position::default()).await?.slot().map_or(ledger, |first| first.entry.ledger))
+    // An interrupted fork leaves the first entry of a ledger that is in use.
+    let is_fork = layout::loose(&archive).await?.last().is_some_and(|last| last.era > 0);
+    Ok(Slot::get(&archive, Position::default())
+        .await?
+        .slot()
+        .filter(|_| !is_fork)
+        .map_or(ledger, |first| first.entry.ledger))
 }
 
 pub(super) fn refuse_count(mirrors: u8) -> Result<()> {

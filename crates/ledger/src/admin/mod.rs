@@ -11,7 +11,7 @@ mod status;
 
 pub use backup::{backup, check, follow};
 pub use init::{Founded, Founder, init, new_archive};
-pub use reach::label;
+pub use reach::{identify, label};
 pub use repair::{repair, set_mirrors};
 pub use restore::{Plan, Waiting, Wishes, plan_restore};
 pub use salvage::add_abandoned;

@@ -76,7 +76,9 @@ impl Plan {
         if (&planned.restore.last_ids, &planned.restore.lose)
             != (&self.outcome.restore.last_ids, &self.outcome.restore.lose)
         {
-            return Err(Error::Refused("the ledger has changed since the plan was made; run the restore again".into()));
+            return Err(Error::Refused(
+                "the ledger has changed since the plan was made; stop the clients, and run the restore again".into(),
+            ));
         }
         if self.wishes.fork.is_some() {
             return planned.fork().await;

@@ -117,9 +117,8 @@ async fn lack(copies: &Copies, copying: Copying<'_>) -> Result<Option<String>> {
     }
     let listed = BTreeSet::from_iter(target.list(BODIES).await?);
     for (queue, id, body) in chain.state().waiting() {
-        // A seal that no copy has belongs to a batch that has been published since.
-        let Ok(seal) = Seal::read(copying.sources, body).await else { continue };
-        let mut names = seal.names(body.upload).into_iter().map(|(name, _)| name).chain([layout::seal(body)]);
+        let chunks = Seal::read(copying.sources, body).await.map(|seal| seal.names(body.upload));
+        let mut names = chunks.into_iter().flatten().map(|(name, _)| name).chain([layout::seal(body)]);
         if names.any(|name| !listed.contains(&name)) && waits_still(copies, queue, id).await {
             return Ok(Some(format!("it still lacks the body of batch {id} of `{queue}`")));
         }

@@ -180,3 +180,19 @@ async fn a_fork_that_is_cut_short_at_any_write_can_be_run_again() {
         assert_proven(&trial.restore(&[&backup], fork(6)).await.unwrap(), 5).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn two_backups_at_once_leave_a_whole_one() {
+    let (rig, term) = Rig::led(1).await;
+    let (out, copies) = (Arc::<Disk>::default(), rig.copies());
+    for id in 1..=20 {
+        let later = async {
+            tokio::time::sleep(Duration::from_millis(id)).await;
+            prove(&term, id..=id).await;
+            admin::backup(&copies, out.clone()).await
+        };
+        tokio::try_join!(admin::backup(&copies, out.clone()), later).unwrap();
+    }
+    rig.put_back(&nothing());
+    assert_proven(&rig.restore(&[&out], wishes(20, None)).await.unwrap(), 20).await;
+}

@@ -156,3 +156,12 @@ async fn a_seal_whose_name_is_damaged_still_goes_with_its_batch() {
     publish(&term, 1).await;
     until("the sweep", async || has_no_body(&rig)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_status_fails_while_no_copy_has_a_waiting_body() {
+    let (rig, term) = Rig::led(1).await;
+    save(&term, "waits").await.unwrap();
+    rig.whole().await;
+    rig.disks().for_each(|disk| disk.edit(|objects| objects.retain(|name, _| !name.contains("bodies/"))));
+    assert!(admin::status(&rig.copies()).await.unwrap().copies.iter().all(|copy| copy.problem.is_some()));
+}

@@ -165,3 +165,12 @@ async fn a_leader_that_cannot_save_counts_itself_as_silent() {
     (1..3).for_each(|number| rig.stop(number));
     until("the silence", async || rig.ledger(0).health().leader_silence > Duration::from_secs(3)).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_task_that_panics_ends_the_term_and_the_heartbeats() {
+    let (rig, term) = Rig::led(3).await;
+    rig.hosts[0].archive.spoil(|_, _| panic!("a bad bit"));
+    term.ended().await;
+    assert!(!rig.ledger(0).is_intact());
+    rig.lead(1).await;
+}

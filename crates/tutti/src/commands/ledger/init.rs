@@ -37,6 +37,10 @@ impl Options {
             println!("The archive has the mirrors' ledger, up to entry {last}.");
             return Ok(());
         }
+        if new_archive {
+            // The ledger that is there must be the mirrors' own.
+            admin::identify(&site.copies().await?).await?;
+        }
         let wishes = Wishes { from, last_ids: last_ids.parse()?, waiting: last_ids.waiting() };
         let skipped = wishes.last_ids.clone();
         match site.found(site.mirrors(), wishes).await? {
