@@ -73,6 +73,7 @@ impl User<'_> {
     pub async fn bid(self) -> Result<Term> {
         let (cluster, id) = (self.cluster, self.coordinator.process.id);
         if self.coordinator.is_bidding.replace(true) {
+            sleep(IDLE).await;
             return Err(Error::Unavailable("a process makes one bid at a time".into()));
         }
         cluster.trace(format_args!("p{id} bids"));

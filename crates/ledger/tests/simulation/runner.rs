@@ -7,6 +7,7 @@ use std::panic::{self, AssertUnwindSafe};
 use std::rc::Rc;
 use std::sync::Once;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -18,6 +19,7 @@ use crate::referee::kind;
 
 /// No run is this long, unless something waits for ever.
 const RUN_MAX: Duration = Duration::from_secs(3000);
+const HANG_AFTER: Duration = Duration::from_secs(30);
 const LOOK_PERIOD: Duration = Duration::from_millis(250);
 
 thread_local! {
@@ -75,6 +77,17 @@ pub fn tally(cluster: &Rc<Cluster>) -> Tally {
     tally
 }
 
+/// A loop that neither waits nor calls stops the virtual clock, so only the real one can show it.
+fn naming_a_hang<T>(seed: u64, run: impl FnOnce() -> T) -> T {
+    let (_running, ended) = mpsc::channel::<()>();
+    std::thread::spawn(move || {
+        if ended.recv_timeout(HANG_AFTER) == Err(RecvTimeoutError::Timeout) {
+            println!("seed {seed} is still running");
+        }
+    });
+    run()
+}
+
 /// Runs each seed, and returns what the runs did, and the failures. It stops once there are `failures_max`.
 pub fn run_seeds(
     seeds: Range<u64>,
@@ -85,7 +98,7 @@ pub fn run_seeds(
     let (next, results) = (AtomicU64::new(seeds.start), Mutex::<(Tally, BTreeMap<u64, String>)>::default());
     let work = || {
         while let Some(seed) = Some(next.fetch_add(1, Relaxed)).filter(|seed| seeds.contains(seed)) {
-            let result = run(seed);
+            let result = naming_a_hang(seed, || run(seed));
             let (sum, failures) = &mut *results.lock();
             *sum.entry("runs").or_default() += 1;
             match result {
