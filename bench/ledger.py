@@ -141,7 +141,8 @@ class Bench:
                 time.sleep(POLL_S)
             print(f"saved {answer.body['batch_id']} after {time.monotonic() - began:.2f} s,", end=" ")
             print(f"peak {peak_mib(node.child.pid)} MiB,", end=" ")
-            with timed(reads := []):
+            reads: list[float] = []
+            with timed(reads):
                 self.rig.need(cluster.get("/v1/batches/1")["batch_id"] == 1, "another outcome is served")
             print(f"oldest outcome in {1e3 * reads[0]:.1f} ms;", end=" ", flush=True)
             yield began, node.child.pid

@@ -1,0 +1,76 @@
+# What the one log costs
+
+2027-01-10. **Saves, reads of outcomes and takeovers are quicker than with the replaced ledger, and an aged ledger starts in half a second.** Three things are
+worse than hoped: a fresh check on a bucket takes two round trips where it took one, a cache takes minutes to build, and the source misses its aim by 45%.
+
+[The figures](../../bench/results/figures.md#the-ledger) have every turn, and the method. They are of the ledger as it first ran whole, before the last
+fixes to its copying and its commands. Nothing was tuned for them.
+
+## Against the roofline
+
+On that disk a synced write of 4 KiB took 0.23 to 0.28 ms, and a large one ran at 1.7 GB/s. A request that touches no store takes 1 ms, with its connection.
+An object in a folder costs two syncs in a row, one of its file and one of its folder. An upload's new folder costs at least one more.
+
+| | What the design needs, in a row | Roofline | Measured medians |
+|---|---|---|---|
+| A small save, on a folder | The body, the slot, a mirror: 7 syncs | 3 ms | 7 to 9 ms; 11 to 15 with three coordinators |
+| A small save, on the bucket | The body, the slot, the boundary: 3 round trips | 92 ms | 99 to 101 ms |
+| 38.5 MB, streamed, on a folder | As a small save, and a last chunk of 0.8 MB for each copy | 5 ms | 39 to 45 ms |
+| The same, on the bucket | As a small save | 92 ms | 104 to 109 ms, and once 196 |
+| 38.5 MB, whole, on a folder | Two or four copies, on this one disk | 48 or 94 ms | 343 to 347 ms; 391 to 452 with three |
+| The same, on the bucket | 37 chunks and a seal, 8 at a time; the slot, the boundary | 212 ms | 444 to 478 ms, and once 1,079 |
+| A small batch's wait, on the bucket | A save, the proof (about 30 ms), and a `Publish` of 2 round trips | 182 ms | 192 to 199 ms |
+| A read of a published outcome | No call | 1 ms | 0.8 to 1.2 ms |
+| A fresh check, on the bucket | The first free slot, and then its boundary: 2 round trips | 61 ms | 63 to 64 ms |
+| A save after the leader freezes | 500 ms of silence, a stagger, a takeover and a save | over 0.5 s | 0.72 to 0.74 s; 0.84 to 0.88 on the bucket |
+| A start with five million outcomes | Two listings, one state, and at most 512 loose entries | not computed | 0.5 s |
+| A first start with them | 39,061 indexes read, 1.4 GB of rows written, and 4.5 GiB copied | about 4 s of disk | 246 s |
+
+On a bucket, the small and the streamed saves are within a fifth of their round trips, and only a change of the rules would save one of those.
+
+**A large body on a folder is far from the roofline, in both programs.** A streamed one takes about 33 ms more than a small one on a folder, but only about 6 ms more on the bucket.
+So most of that time runs beside the body's last write, and hides behind a round trip. The coordinator finishes splitting the batch just then, which is the likely cause.
+That was not traced, and nor was the time of a whole upload, in which the coordinator splits and hashes all of the body.
+
+**One turn was slower:** the last two large figures of the new program's third turn, with three coordinators on the bucket. The machine waited for its host's processors
+in that turn, twelve times as long as in that program's next worst. That is the likely cause, but the wait is known only for the turn as a whole.
+
+## A fresh check takes one round trip more
+
+An id that was not given out, the end of a list and a leader's refusal each took 33 to 38 ms on the bucket, and now take 63. Rule 4 reads the boundary only *after* it has found a free
+slot, since a pack frees its slots after its index is there. Reading both at once could take a freed slot for the log's end. So the round trip stays.
+The commoner read, of a published outcome, went from two round trips to none.
+
+## The cache is slow to build, and large
+
+A coordinator with an empty disk neither bids nor looks up a key until it has its cache. With five million batches that took 246 s, and 2.6 GiB in a sparse file of 4 GiB,
+which is about 570 bytes for each batch. A standby's new disk stops no saves meanwhile. A lone coordinator's does, and so does the loss of every coordinator's disk.
+
+The build was not profiled. By the code, each of the 15 million rows costs a search and two inserts, since the row before it must name it. And each transaction of 200,000 rows
+scatters its idempotency keys over pages that it must copy whole. None of these was tried:
+
+| Option | What it should gain | Its price |
+|---|---|---|
+| Link the new rows that fall into one gap among themselves | One insert for each id, in place of a search and two | A few lines. The keys, which are random, gain nothing |
+| Sort all rows in runs on disk, and insert them in order | Each page is written once | A second way to fill the cache |
+| One row for each run of a queue's ids in a pack | Nearly two thirds of the rows go | A look-up must then read the pack's index |
+
+## The size
+
+**The aim of 11,000 lines is missed: there are 15,954.** That is 56% of the replaced `ledger` and `guard`, and etcd has gone too. These are the files under each crate's `src/`.
+
+| Crate | Aim | All lines | Without blanks and comments |
+|---|---|---|---|
+| `records` | 1,700 | 2,103 | 1,470 |
+| `store` | 900 | 1,062 | 788 |
+| `ledger` | 4,300 | 7,782 | 6,301 |
+| `members` | 2,100 | 2,610 | 2,056 |
+| `import` | 1,800 | 2,397 | 1,903 |
+| All five | 11,000 | 15,954 | 12,518 |
+| The replaced `ledger` and `guard` | | 28,647 | 22,187 |
+
+Most of the excess is in `ledger`. Even without blanks and comments, the five crates are over the aim.
+
+## Not measured
+
+Members as the archive, a real S3 server, a real network between coordinators, many clients at once, a start with a cold page cache or with an aged bucket, and the replaced ledger's own start with five million outcomes.
