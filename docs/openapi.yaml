@@ -39,7 +39,9 @@ paths:
         end. If the connection is lost, send the body again from its start: workers keep their work on it for 15 s.
 
         Where the circuit carries a state, a batch fails in its turn unless it starts where the last proof ended. A
-        batch that is sent after another was acknowledged gets a later id. Uploads that overlap have no promised order.
+        batch that is sent after another was acknowledged gets a later id. Uploads that overlap have no promised order,
+        but a batch that starts at a state which the queue does not know waits up to 2 s for the batch before it. It then
+        gets 503 if that batch may still be on its way: a coordinator is silent, or an earlier upload is open.
       parameters: &submitBatchParameters
         - $ref: "#/components/parameters/Rewind"
         - $ref: "#/components/parameters/RewindFrom"
@@ -69,7 +71,7 @@ paths:
           $ref: "#/components/responses/Problem"
           description: The batch is for another circuit, or its key was used for another batch or with another value of `rewind`.
         "429": { $ref: "#/components/responses/Retry", description: "The backlog is full, too many uploads are under way, or `rewind-from` must wait for an outcome." }
-        "503": { $ref: "#/components/responses/Retry", description: "Too few workers, a key that none of them holds, no leader, or no ledger." }
+        "503": { $ref: "#/components/responses/Retry", description: "Too few workers, a key that none of them holds, no leader, no ledger, or the batch before this one may be on its way." }
   /v1/batches/{id}:
     put:
       operationId: putBatch

@@ -21,6 +21,8 @@ No fix is possible while one coordinator may be down. Take two runs in which the
 Every running node sees the same in both. In the second run the leader must give a later `POST` the next id, since ids have no gaps, so it does so in the first too.
 To wait for the standby would stop all uploads for as long as it is paused, and a timeout only lengthens the pause that it takes.
 
+Chained batches carry their own order, so [they no longer overtake each other](../overtaking-posts.md).
+
 An upload ends when its coordinator has read it. So those that wait unread end in no certain order: at a paused coordinator, or for room.
 
 **Test.** In `end_to_end/order.rs`, `uploads_that_wait_at_one_coordinator_for_a_leader_keep_their_order`, `an_upload_that_is_quick_to_split_does_not_overtake_a_slow_one`

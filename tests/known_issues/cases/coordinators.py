@@ -3,7 +3,7 @@
 import signal
 
 from cases.second_ledgers import alone
-from rig import NO_WORKERS, Cluster, case, fixed, need, run, wait_for
+from rig import NO_WORKERS, PAYMENTS, Cluster, fixed, need, run, wait_for
 
 
 def start_stray_ledger(flags):
@@ -33,21 +33,28 @@ def a_stray_ledger_gives_no_id_to_a_client_that_names_its_ledger(control):
     return (read.code, upload.code) == ((200, 202) if control else (503, 503)), f"they get {read}, and {upload}"
 
 
-@case
-def a_post_overtakes_none_that_ended_before_it(control):
+@fixed
+def a_chained_post_overtakes_none_that_ended_before_it(control):
     """The first goes to a standby that is paused, except in the control, where it has had its answer."""
-    cluster = Cluster(coordinators=3).start(NO_WORKERS, workers=0)
+    cluster = Cluster(f"{PAYMENTS} --circuit payments --slices 2", coordinators=3).start()
     leader = cluster.leader()
     other = (leader + 1) % 3
-    standby, first = cluster.nodes[f"c{other}"].child, cluster.generate()
-    next_id = cluster.save(k=other) + 1
+    cluster.prove()
+    standby, first, second = cluster.nodes[f"c{other}"].child, cluster.generate(), cluster.generate()
+
+    def send_first(**how):
+        return cluster.insist("POST", "/v1/batches", first, key="first", k=other, **how)
+
     if control:
-        cluster.save(first, k=other)
+        send_first()
     else:
         standby.send_signal(signal.SIGSTOP)
-        need(not cluster.submit(first, k=other, seconds=0).code, "a paused coordinator has answered")
-    second = cluster.save(k=leader)
-    return second > next_id, f"the later POST has got id {second}, and the next id was {next_id}"
+        need(not send_first(seconds=0).code, "a paused coordinator has answered")
+    cluster.insist("POST", "/v1/batches", second, key="second", k=leader, seconds=0)
+    standby.send_signal(signal.SIGCONT)
+    answers = [send_first(), cluster.insist("POST", "/v1/batches", second, key="second", k=leader)]
+    ended = [(answer.body["batch_id"], cluster.outcome(answer.body["batch_id"])["state"]) for answer in answers]
+    return ended == [(2, "published"), (3, "published")], f"the two batches ended as {ended}"
 
 
 @fixed

@@ -13,11 +13,12 @@ use tutti_circuit::BatchError;
 use tutti_executor::SplitBatch;
 use tutti_ledger::{Error, Sealed};
 use tutti_protocol::{JobId, KeySetId};
-use tutti_records::{Accepted, KeySetIndex, KeySets, NewBatch, Request, Seed};
+use tutti_records::{Accepted, KeySetIndex, KeySets, NewBatch, Request, Seed, StateTransition};
 use tutti_scheduler::{Event, Refusal};
 
 use super::Leader;
 use super::job::{Job, Loaded};
+use super::overtaking::Unnamed;
 use crate::keyring::OpenKeys;
 use crate::problem::Problem;
 use crate::proof_system::link;
@@ -160,6 +161,7 @@ impl Attempt<'_> {
         let (upload_ms, split_ms) = (Some(ms(seal.at - upload.began)), Some(ms(seal.at.elapsed())));
         let link = link(batch.states(), upload.terms.rewinds());
         let loaded = Loaded::new(keys, batch, seal.body.clone(), seal.digest, seed);
+        self.wait_for_turn(link, &seal).await?;
         self.seal(loaded, Intake { upload_ms, split_ms, save_ms: None }).await?;
 
         let (saving, bytes) = (Instant::now(), seal.body.len() as u64);
@@ -259,16 +261,28 @@ impl Attempt<'_> {
         Err(NotSaved::Trouble)
     }
 
-    /// Tells the scheduler of the seal, after those of the uploads that ended before. Succeeds if the batch is to be saved.
-    async fn seal(&self, loaded: Arc<Loaded>, intake: Intake) -> Result<(), NotSaved> {
-        let Attempt { leader, upload, job, .. } = *self;
+    /// Waits for the uploads that ended here before this one, and for the batch that it follows in its chain.
+    async fn wait_for_turn(&self, link: Option<StateTransition>, seal: &Seal) -> Result<(), NotSaved> {
+        let Attempt { leader, upload, job, sets, key_set, .. } = *self;
+        let turn = async {
+            upload.wait_for_earlier().await;
+            let Some(link) = link.filter(|_| upload.terms.id.is_none()) else { return Ok(()) };
+            let (queue, chain) = (&*upload.queue, sets[key_set].chain);
+            leader.wait_for_predecessor(Unnamed { queue, job, chain, link, sealed_at: seal.at.into() }).await
+        };
         // Clients that give up send again. If what they leave kept its place, the line would outgrow any client's patience.
+        // One that need not wait is saved all the same.
         tokio::select! {
             biased;
-            () = leader.term.ended() => return Err(NotSaved::Deposed),
-            () = upload.wait_for_earlier() => {}
-            () = upload.abandoned() => return Err(NotSaved::Unsealed(Problem::upload_broke_off())),
+            () = leader.term.ended() => Err(NotSaved::Deposed),
+            turn = turn => turn.map_err(NotSaved::Refused),
+            () = upload.abandoned() => Err(NotSaved::Unsealed(Problem::upload_broke_off())),
         }
+    }
+
+    /// Tells the scheduler of the seal. Succeeds if the batch is to be saved.
+    async fn seal(&self, loaded: Arc<Loaded>, intake: Intake) -> Result<(), NotSaved> {
+        let Attempt { leader, upload, job, .. } = *self;
         let answered = async {
             let (answer, answered) = oneshot::channel();
             leader.lock().jobs.entry(job).and_modify(|job| {

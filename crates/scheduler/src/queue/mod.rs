@@ -123,6 +123,13 @@ impl Queue {
         (batch.first_choice == self.current_set()).then_some(batch.set)
     }
 
+    /// Whether an upload that began before this one, and is no copy of it, has yet to be saved or refused.
+    pub fn has_earlier_upload(&self, job: JobId) -> bool {
+        let mut unsaved = self.batches.iter().filter(|batch| batch.saved.is_none());
+        let Some(own) = unsaved.clone().find(|batch| batch.job == job) else { return false };
+        unsaved.any(|other| other.opened_at < own.opened_at && other.idempotency_key != own.idempotency_key)
+    }
+
     /// The keys of a batch that is not saved, if workers have begun on it.
     pub fn keys_of_unsaved_work(&self, job: JobId) -> Option<KeySetId> {
         let batch = self.batches.iter().find(|batch| batch.job == job && batch.saved.is_none())?;

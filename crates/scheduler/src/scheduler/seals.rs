@@ -62,6 +62,11 @@ impl Wait {
 }
 
 impl Scheduler {
+    /// Whether an upload to the same queue began before this one, and has yet to be saved or refused.
+    pub fn has_earlier_upload(&self, job: JobId) -> bool {
+        self.queues.of(job).is_some_and(|queue| queue.has_earlier_upload(job))
+    }
+
     pub(super) fn on_sealed(&mut self, job: JobId, named_id: Option<BatchId>, inputs: Vec<Bytes>) {
         let wait = Wait::EarlierIds;
         self.held_seals.push(HeldSeal { job, named_id, inputs, wait, waits_until: self.now + wait.time_max() });

@@ -1,4 +1,4 @@
-//! Batches that name their ids keep their order whatever happens. Others keep it while they end at one coordinator.
+//! Batches that name their ids keep their order whatever happens. Others keep it while they end at one coordinator, or chain.
 
 use std::time::{Duration, Instant};
 
@@ -125,10 +125,7 @@ async fn an_upload_that_ended_at_a_paused_coordinator_keeps_its_place() {
     let cluster = start().await;
     let batches = [cluster.generate(1), cluster.generate(2)];
     let (leader, standby) = roles(&cluster).await;
-    signal(cluster.pid(&standby), Signal::STOP);
-    let is_paused =
-        || procfs::process::Process::new(cluster.pid(&standby) as i32).unwrap().stat().unwrap().state == 'T';
-    eventually("the standby is paused", async || is_paused()).await;
+    pause(&cluster, &standby).await;
     let mut earlier = send_to(&cluster, &standby, "PUT /v1/batches/1", &batches[0]).await;
 
     // While the earlier batch is held up, the later one can only be refused.
@@ -139,4 +136,60 @@ async fn an_upload_that_ended_at_a_paused_coordinator_keeps_its_place() {
     uploads_are_open(&cluster, 1).await;
     signal(cluster.pid(&standby), Signal::CONT);
     assert_eq!([earlier.answer().await.id(), later.answer().await.id()], [1, 2]);
+}
+
+/// A cluster whose batches chain, with a proof of the first. The next two are returned.
+async fn start_chain() -> (Cluster, [bytes::Bytes; 2]) {
+    let flags = "--circuit payments --slices 2 --rows-log2 15 --workers 1 --coordinators 3";
+    let cluster = Cluster::start(&format!("{flags} {ALWAYS_ADMIT}")).await;
+    cluster.prove(0).await;
+    let batches = [1, 2].map(|seed| cluster.generate(seed));
+    (cluster, batches)
+}
+
+#[tokio::test]
+async fn a_chained_post_does_not_overtake_one_that_ended_at_a_paused_coordinator() {
+    let (cluster, batches) = start_chain().await;
+    let (leader, standby) = roles(&cluster).await;
+    pause(&cluster, &standby).await;
+    let mut earlier = send(&cluster, &standby, &batches[0]).await;
+    send(&cluster, &leader, &batches[1]).await.answer().await.assert_is(503, "a coordinator that is silent");
+
+    signal(cluster.pid(&standby), Signal::CONT);
+    assert_eq!(earlier.answer().await.id(), 2);
+    assert_eq!(send(&cluster, &leader, &batches[1]).await.answer().await.id(), 3);
+    cluster.proof(2).await;
+    cluster.proof(3).await;
+}
+
+#[tokio::test]
+async fn a_chained_post_does_not_overtake_one_that_is_slow_to_reach_the_leader() {
+    let (cluster, batches) = start_chain().await;
+    let (leader, standby) = roles(&cluster).await;
+    let earlier = Upload::begin(&cluster, &standby, &batches[0]).await;
+    uploads_are_open(&cluster, 1).await;
+    send(&cluster, &leader, &batches[1]).await.answer().await.assert_is(503, "an earlier upload");
+
+    let (later, earlier) = tokio::join!(cluster.client.submit(batches[1].clone(), "later"), earlier.seal());
+    assert_eq!([earlier.id(), later.unwrap().batch_id], [2, 3]);
+    cluster.proof(3).await;
+}
+
+/// A sender that is one batch ahead must get as far as reading why the batch before has failed.
+#[tokio::test]
+async fn the_child_of_a_failed_batch_is_saved_while_a_coordinator_is_silent() {
+    let (cluster, batches) = start_chain().await;
+    let (leader, standby) = roles(&cluster).await;
+    cluster.hold([batches[0].clone()]).await;
+    cluster.client.cancel(2).await.unwrap();
+    cluster.failure(2).await;
+    pause(&cluster, &standby).await;
+    assert_eq!(send(&cluster, &leader, &batches[1]).await.answer().await.id(), 3);
+    assert!(cluster.failure(3).await.contains("that of batch 1"));
+}
+
+async fn pause(cluster: &Cluster, node: &str) {
+    signal(cluster.pid(node), Signal::STOP);
+    let is_paused = || procfs::process::Process::new(cluster.pid(node) as i32).unwrap().stat().unwrap().state == 'T';
+    eventually("the node is paused", async || is_paused()).await;
 }
