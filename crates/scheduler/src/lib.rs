@@ -60,7 +60,7 @@ pub use event::{Action, Event, Failure, LinkId, Outcome, Publication};
 pub use key_sets::Workload;
 pub use queue::why_chain_is_broken;
 pub use refusal::{Refusal, Refused, Shortage};
-pub use scheduler::{EARLIER_IDS_WAIT_MAX, Scheduler};
+pub use scheduler::{EARLIER_IDS_WAIT_MAX, Scheduler, Survey};
 pub use tuning::Tuning;
 // What the scheduler shows of itself goes out over the API as it is.
 pub use tutti_api::{Cause, Note, Snapshot, Stats, Summary, WorkerState};

@@ -20,7 +20,7 @@ fn a_late_worker_is_still_connecting_until_it_has_answered_its_first_probe() {
     let joined = Event::Joined { link, hello: common::hello("worker", "host") };
     for event in [joined].into_iter().chain(reports.into_iter().map(|report| common::report(link, report))) {
         scheduler.handle(now, event, &mut actions);
-        let refused = scheduler.admission(common::QUEUE, common::set()).unwrap_err();
+        let refused = scheduler.survey().admission(common::QUEUE, common::set()).unwrap_err();
         assert!(matches!(refused.why, Shortage::Connecting { .. }), "{refused}");
     }
     let probe = actions.iter().find_map(|action| match action {
@@ -29,13 +29,14 @@ fn a_late_worker_is_still_connecting_until_it_has_answered_its_first_probe() {
     });
     let answer = Report::Echo { number: probe.unwrap(), is_computing: false };
     scheduler.handle(now, common::report(link, answer), &mut actions);
-    assert_eq!(scheduler.admission(common::QUEUE, common::set()), Ok(()));
+    assert_eq!(scheduler.survey().admission(common::QUEUE, common::set()), Ok(()));
 }
 
 #[test]
 fn a_batch_that_is_being_saved_keeps_its_place_while_its_queue_is_removed_and_added_again() {
     let job = JobId(1);
-    let shortage = |scheduler: &Scheduler| scheduler.admission(common::QUEUE, common::set()).err().map(|it| it.why);
+    let shortage =
+        |scheduler: &Scheduler| scheduler.survey().admission(common::QUEUE, common::set()).err().map(|it| it.why);
     for is_saved in [false, true] {
         // With no floor, only the backlog refuses.
         let mut config = Config { workers_min: 0, ..Config::new(1) };

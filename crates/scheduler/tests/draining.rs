@@ -84,7 +84,7 @@ fn idle() -> Fleet {
 }
 
 fn names(fleet: &Fleet) -> Vec<String> {
-    fleet.scheduler.snapshot(fleet.now, None).workers.iter().map(|worker| worker.name.to_string()).collect()
+    fleet.scheduler.survey().snapshot(fleet.now, None).workers.iter().map(|worker| worker.name.to_string()).collect()
 }
 
 #[test]
@@ -114,7 +114,7 @@ fn a_transient_worker_that_has_gone_is_no_problem_and_a_named_one_is() {
         assert_eq!(fleet.summary().problems, [""; 0]);
     }
     assert_eq!(names(&fleet), ["0"]);
-    assert_eq!(fleet.scheduler.snapshot(fleet.now, None).workers_unseen, 0);
+    assert_eq!(fleet.scheduler.survey().snapshot(fleet.now, None).workers_unseen, 0);
 }
 
 #[test]
@@ -125,7 +125,7 @@ fn slices_name_their_workers_by_their_places_among_those_that_are_shown() {
     (0..3).for_each(|link| fleet.handle(Event::Left(LinkId(link))));
     common::inherited(2, JobId(2), vec![Bytes::new(); 4]).into_iter().for_each(|event| fleet.handle(event));
     fleet.handle(Event::Tick);
-    let snapshot = fleet.scheduler.snapshot(fleet.now, None);
+    let snapshot = fleet.scheduler.survey().snapshot(fleet.now, None);
     assert_eq!(&*snapshot.workers[snapshot.batches[0].slices[0].workers[0] as usize].name, "here");
 }
 

@@ -164,7 +164,7 @@ fn batches_are_proven_and_the_worker_is_named(how: Flap) {
         }
     }
     assert_eq!(cluster.published, BATCHES);
-    let summary = cluster.scheduler.summary(common::QUEUE).unwrap();
+    let summary = cluster.scheduler.survey().summary(common::QUEUE).unwrap();
     assert_eq!(summary.alive, SOUND_WORKERS as u32);
     assert!(summary.problems.iter().any(|problem| problem.starts_with("flapper: ")), "{:?}", summary.problems);
 }

@@ -84,7 +84,7 @@ fn play(seed: u64) -> u32 {
             work(agenda, &mut reports);
             events.extend(reports.into_iter().filter_map(|report| Some(common::report(link, damage(report, rng)?))));
         }
-        scheduler.snapshot(now, None);
+        scheduler.survey().snapshot(now, None);
     }
     rounds
 }

@@ -96,7 +96,7 @@ fn a_switch_of_keys_passes_over_no_live_worker() {
         }
         let is_ready = [100, 60].map(|seconds| {
             fleet.run(Duration::from_secs(seconds), |_, work| right(work));
-            fleet.scheduler.fetch_progress(common::QUEUE).unwrap().ready
+            fleet.scheduler.survey().fetch_progress(common::QUEUE).unwrap().ready
         });
         assert_eq!(is_ready, [false; 2], "with {faulty} faulty workers that can open the keys: {can_open}");
     }

@@ -64,7 +64,7 @@ impl Game {
         match self.rng.random_range(0..200) {
             0 => self.restart(worker),
             1 => self.handle(Event::Left(self.workers[worker].0)),
-            2..8 if self.scheduler.admission(common::QUEUE, common::set()).is_ok() => self.offer(),
+            2..8 if self.scheduler.survey().admission(common::QUEUE, common::set()).is_ok() => self.offer(),
             8..14 => {
                 let lie = self.lie();
                 self.handle(common::report(self.workers[worker].0, lie));
@@ -72,7 +72,7 @@ impl Game {
             14..40 => {
                 self.now += Duration::from_millis(*[1, 1, 5, 20, 20, 300, 2000].choose(&mut self.rng).unwrap());
                 self.handle(Event::Tick);
-                self.scheduler.snapshot(self.now, None);
+                self.scheduler.survey().snapshot(self.now, None);
             }
             40 if self.rng.random_bool(0.2) => self.cancel(),
             40..110 => self.work(worker),

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tutti_protocol::{JobId, Order};
+use tutti_records::{Change, Tips};
 use tutti_scheduler::{Action, Event, LinkId, Note};
 
 use crate::common::fleet::{Fleet, right};
@@ -28,7 +29,7 @@ fn problems(joined: u32, reported: u32) -> Vec<String> {
             scheduler.handle(now, common::report(link, report), &mut Vec::new());
         }
     }
-    scheduler.summary(common::QUEUE).unwrap().problems
+    scheduler.survey().summary(common::QUEUE).unwrap().problems
 }
 
 #[test]
@@ -54,7 +55,7 @@ fn the_death_of_a_worker_that_was_already_silent_is_noted() {
         scheduler.handle(Duration::ZERO, event, &mut Vec::new());
     }
     let mut now = Duration::ZERO;
-    while scheduler.summary(common::QUEUE).unwrap().alive > 0 {
+    while scheduler.survey().summary(common::QUEUE).unwrap().alive > 0 {
         now += Duration::from_millis(10);
         scheduler.handle(now, Event::Tick, &mut Vec::new());
     }
@@ -91,4 +92,30 @@ fn a_worker_gets_a_bounded_number_of_probes_however_long_an_upload_is_open() {
     let fleet = filling_for(Duration::from_secs(7200));
     let is_probe = |action: &&Action| matches!(action, Action::Send(LinkId(0), Order::Probe(_)));
     assert!(fleet.actions.iter().filter(is_probe).count() <= 44);
+}
+
+#[test]
+fn describing_every_queue_estimates_each_demand_only_a_few_times() {
+    const QUEUES: u64 = 200;
+    const ESTIMATES_PER_QUEUE_MAX: u64 = 16;
+    let mut fleet = Fleet::new(2, 4, JobId(1));
+    fleet.run(Duration::from_secs(1), |_, work| right(work));
+    assert!(fleet.is_proven(), "only a proof measures the workers");
+    for rank in 1..QUEUES {
+        let mut added = common::queue(2, 0, Tips::new());
+        if let Event::Ledger(Change::Queue { record, .. }) = &mut added {
+            (record.name, record.rank) = (format!("queue-{rank}").into(), rank as _);
+            record.settings.cadence_s = Some(1);
+        }
+        fleet.handle(added);
+    }
+
+    let before = fleet.scheduler.demands_estimated();
+    let survey = fleet.scheduler.survey();
+    let summaries = Vec::from_iter(survey.queues().iter().map(|queue| survey.summary(&queue.name).unwrap()));
+    let estimated = fleet.scheduler.demands_estimated() - before;
+    assert!((QUEUES..=QUEUES * ESTIMATES_PER_QUEUE_MAX).contains(&estimated), "{estimated}");
+
+    let for_cadence = Vec::from_iter(summaries.iter().map(|summary| summary.for_cadence.unwrap()));
+    assert!(for_cadence.is_sorted() && for_cadence.first() < for_cadence.last(), "{for_cadence:?}");
 }

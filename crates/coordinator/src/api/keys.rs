@@ -135,7 +135,7 @@ pub(super) async fn list(Call { node, queue, .. }: Call, leader: Leading) -> Ans
         first_batch_id: set.first_id,
         insecure: set.is_insecure,
     };
-    let fetching = leader.view(|scheduler, _| scheduler.fetch_progress(&queue));
+    let fetching = leader.overview().await.get(&queue).and_then(|it| it.fetching.clone());
     Ok(Json(KeySets { sets: (0..).zip(&sets.all).map(describe).collect(), fetching }))
 }
 
@@ -160,7 +160,7 @@ pub(super) async fn switch(call: Call, leader: Leading) -> Answer<StatusCode> {
             check_stays_real(&sets, next)?;
         }
     }
-    let fetching = leader.view(|scheduler, _| scheduler.fetch_progress(queue));
+    let fetching = leader.overview().await.get(queue).and_then(|it| it.fetching.clone());
     if let Some(fetching) = fetching.filter(|fetching| !force && fetching.name == *name && !fetching.ready) {
         return Err(Problem::unavailable(format!("{fetching}; wait, or switch with force")).public());
     }

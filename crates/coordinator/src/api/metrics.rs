@@ -165,7 +165,8 @@ async fn health(leader: &Leader) -> Vec<QueueHealth> {
     let describe = |it: &QueueOverview| {
         let mut queue = it.queue.clone();
         leader.add_own_refusals(&overview, &mut queue);
-        QueueHealth { queue, summary: it.summary.clone(), are_other_keys_ready: it.are_other_keys_ready }
+        let are_other_keys_ready = it.fetching.as_ref().is_some_and(|progress| progress.ready);
+        QueueHealth { queue, summary: it.summary.clone(), are_other_keys_ready }
     };
     overview.0.iter().map(describe).collect()
 }

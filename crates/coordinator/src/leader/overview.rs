@@ -6,17 +6,18 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{mpsc, oneshot};
-use tutti_api::{Queue, Snapshot, Summary, Timeline};
+use tutti_api::{FetchProgress, Queue, Snapshot, Summary, Timeline};
 use tutti_records::{BatchId, QueueName, QueueRecord};
-use tutti_scheduler::Scheduler;
+use tutti_scheduler::Survey;
 
 use super::{Leader, State};
 use crate::problem::Problem;
 
 /// After making a copy, the thread makes none for this many times as long.
 const REST_FACTOR: u32 = 9;
-/// A copy also looks slow if the process was paused in it.
+/// A copy also looks slow if the process was paused in it. So only the time that the thread ran earns a longer rest than this.
 const REST_MAX: Duration = Duration::from_millis(500);
 
 /// Every queue in service, the oldest first.
@@ -26,8 +27,8 @@ pub(crate) struct QueueOverview {
     pub record: QueueRecord,
     pub queue: Queue,
     pub summary: Summary,
-    /// Whether the workers hold the set of keys beside the current one.
-    pub are_other_keys_ready: bool,
+    /// How far the workers have got with the set of keys beside the current one.
+    pub fetching: Option<FetchProgress>,
 }
 
 /// Takes what one caller wants, under the lock.
@@ -36,30 +37,39 @@ pub(super) type Request = Box<dyn FnOnce(&mut Copies, &State, Duration) -> Answe
 type Answer = Box<dyn FnOnce() + Send>;
 
 /// What has been copied in one turn at the lock.
-#[derive(Default)]
-pub(super) struct Copies {
+pub(super) struct Copies<'a> {
+    survey: Survey<'a>,
     overview: Option<Arc<Overview>>,
     snapshots: HashMap<Option<QueueName>, Arc<Snapshot>>,
     timelines: HashMap<(QueueName, BatchId), Option<Arc<Timeline>>>,
 }
 
-impl Copies {
-    fn overview(&mut self, state: &State) -> Arc<Overview> {
-        self.overview.get_or_insert_with(|| Overview::new(&state.scheduler)).clone()
+impl<'a> Copies<'a> {
+    fn of(state: &'a State) -> Self {
+        Copies {
+            survey: state.scheduler.survey(),
+            overview: None,
+            snapshots: HashMap::new(),
+            timelines: HashMap::new(),
+        }
+    }
+
+    fn overview(&mut self) -> Arc<Overview> {
+        self.overview.get_or_insert_with(|| Overview::new(&self.survey)).clone()
     }
 }
 
 impl Overview {
-    fn new(scheduler: &Scheduler) -> Arc<Overview> {
+    fn new(survey: &Survey) -> Arc<Overview> {
         let describe = |queue: Queue| {
             Some(QueueOverview {
-                record: scheduler.queue(&queue.name)?.clone(),
-                summary: scheduler.summary(&queue.name)?,
-                are_other_keys_ready: scheduler.fetch_progress(&queue.name).is_some_and(|progress| progress.ready),
+                record: survey.queue(&queue.name)?.clone(),
+                summary: survey.summary(&queue.name)?,
+                fetching: survey.fetch_progress(&queue.name),
                 queue,
             })
         };
-        Arc::new(Overview(scheduler.queues().into_iter().filter_map(describe).collect()))
+        Arc::new(Overview(survey.queues().into_iter().filter_map(describe).collect()))
     }
 
     pub fn get(&self, name: &str) -> Option<&QueueOverview> {
@@ -73,14 +83,14 @@ impl Overview {
 
 impl Leader {
     pub async fn overview(&self) -> Arc<Overview> {
-        self.ask(|copies, state, _| copies.overview(state)).await
+        self.ask(|copies, _, _| copies.overview()).await
     }
 
     /// Every worker, and the batches of one queue or of all, with an overview of the same moment.
     pub async fn snapshot(&self, only: Option<QueueName>) -> (Snapshot, Arc<Overview>) {
-        let asking = self.ask(move |copies, state, now| {
-            let make = || Arc::new(state.scheduler.snapshot(now, only.as_deref()));
-            (copies.snapshots.entry(only.clone()).or_insert_with(make).clone(), copies.overview(state))
+        let asking = self.ask(move |copies, _, now| {
+            let make = || Arc::new(copies.survey.snapshot(now, only.as_deref()));
+            (copies.snapshots.entry(only.clone()).or_insert_with(make).clone(), copies.overview())
         });
         let (snapshot, overview) = asking.await;
         (Arc::unwrap_or_clone(snapshot), overview)
@@ -105,7 +115,10 @@ impl Leader {
             Box::new(|| _ = caller.send(copied))
         }));
         // The thread ends with the term, and there is then nothing left to hold up.
-        answer.await.unwrap_or_else(|_| copy(&mut Copies::default(), &self.lock(), self.now()))
+        answer.await.unwrap_or_else(|_| {
+            let state = self.lock();
+            copy(&mut Copies::of(&state), &state, self.now())
+        })
     }
 
     /// One queue of an overview, or why it has no such queue.
@@ -136,13 +149,14 @@ impl Leader {
         let mut waiting = Vec::new();
         loop {
             requests.recv_many(&mut waiting, usize::MAX).await;
-            let (answers, took) = {
-                let (mut copies, state, began) = (Copies::default(), self.lock(), Instant::now());
+            let (answers, rest) = {
+                let state = self.lock();
+                let (mut copies, began, ran_before) = (Copies::of(&state), Instant::now(), thread_time());
                 let answers = Vec::from_iter(waiting.drain(..).map(|request| request(&mut copies, &state, self.now())));
-                (answers, began.elapsed())
+                (answers, rest_after(began.elapsed(), thread_time() - ran_before))
             };
             answers.into_iter().for_each(|answer| answer());
-            tokio::time::sleep((took * REST_FACTOR).min(REST_MAX)).await;
+            tokio::time::sleep(rest).await;
         }
     }
 }
@@ -154,5 +168,28 @@ impl State {
         }
         let ended = self.timelines.iter().find(|(of, timeline)| **of == *queue && timeline.batch_id == id);
         ended.map(|(_, timeline)| timeline.clone())
+    }
+}
+
+/// How long to make no copy after a turn that took so long by the clock, of which the thread ran for so long.
+fn rest_after(took: Duration, ran: Duration) -> Duration {
+    (took * REST_FACTOR).min(REST_MAX).max(ran * REST_FACTOR)
+}
+
+/// How long this thread has run.
+fn thread_time() -> Duration {
+    clock_gettime(ClockId::ThreadCPUTime).try_into().expect("it is not negative")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn copies_take_a_tenth_of_the_time_however_slow_they_are_and_a_pause_earns_no_long_rest() {
+        for took in [1, 50, 2000].map(Duration::from_millis) {
+            assert!(rest_after(took, took) >= 9 * took, "{took:?}");
+        }
+        assert_eq!(rest_after(Duration::from_secs(60), Duration::from_millis(1)), REST_MAX);
     }
 }

@@ -196,8 +196,11 @@ impl Attempt<'_> {
     /// Suggests another leader, if the upload is refused only because this one cannot open its keys.
     fn suggest_handover(&self) {
         let Attempt { leader, upload, sets, key_set, .. } = *self;
-        let queues = leader.view(|scheduler, _| scheduler.queues());
-        if queues.iter().any(|it| *it.name == *upload.queue && it.admitting) {
+        let is_admitting = leader.view(|scheduler, _| {
+            let current = scheduler.queue(&upload.queue).map(|it| KeySetId::of(&it.sets[it.sets.current].manifest));
+            current.is_some_and(|set| scheduler.survey().admission(&upload.queue, set).is_ok())
+        });
+        if is_admitting {
             leader.lacking_keys.note(KeySetId::of(&sets[key_set].manifest));
         }
     }

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use tutti_protocol::KeySetId;
 
-use super::Scheduler;
-use super::capacity::{ANY_SIZE, Estimate};
+use super::capacity::ANY_SIZE;
+use super::{Scheduler, Survey};
 use crate::queue::Queue;
 use crate::recent_sizes::RecentSizes;
 use crate::rounds::ProvingBatch;
@@ -56,7 +56,7 @@ impl History {
     }
 }
 
-impl Scheduler {
+impl Survey<'_> {
     /// Whether any batch may be saved in this queue now, under these keys: one of their smallest size.
     ///
     /// # Panics
@@ -73,10 +73,6 @@ impl Scheduler {
             Ok(()) => format!("full batches are refused, though the smallest are admitted: {}", of_largest.why),
             Err(refused) => format!("batches are refused: {}", refused.why),
         })
-    }
-
-    pub(super) fn smallest_size(&self, set: KeySetId) -> u32 {
-        self.key_sets.costs(set).and_then(|costs| costs.workload.smaller_sizes.first().copied()).unwrap_or(ANY_SIZE)
     }
 
     /// The same for a batch that is known to have `size` slices. A fleet that is too small for the queue's usual batches
@@ -106,12 +102,6 @@ impl Scheduler {
         Err(Refused { why, retry_after: Duration::from_secs(wait.as_secs_f64().ceil().max(1.0) as u64) })
     }
 
-    fn has_room_for_keys(&self, set: KeySetId, size: u32) -> bool {
-        let able = self.workers.ids().filter(|&id| !self.workers[id].is_unable(set));
-        let slices = self.key_sets[set].slices.min(size);
-        self.key_sets.placement_of(set).has_room_for(slices, able, &self.workers, &self.config)
-    }
-
     /// Whether a batch would be admitted only by counting on workers that may have died unnoticed, since probes grow rare
     /// while uploads stay open.
     pub(super) fn needs_roll_call(&self, queue: &str, set: KeySetId, size: u32) -> bool {
@@ -122,35 +112,6 @@ impl Scheduler {
         let is_heard = |id| !self.workers.is_long_unheard(id, self.now, &self.config.tuning);
         let (heard, unserved) = self.workers_and_unserved_slices(set, size, is_heard);
         needed > 0 && (heard < needed || unserved > 0)
-    }
-
-    /// How many of the workers that pass a test count for a new batch with these keys, and how many of the first
-    /// `size` slices none of them holds.
-    fn workers_and_unserved_slices(&self, set: KeySetId, size: u32, is_meant: impl Fn(WorkerId) -> bool) -> (u32, u32) {
-        let counts =
-            |id| self.workers[id].counts_for_admission(self.now) && self.workers[id].is_able(set) && is_meant(id);
-        let counts = Vec::from_iter(self.workers.ids().map(counts));
-        let holders = &self.key_sets.placement_of(set).holders[..self.key_sets[set].slices.min(size) as usize];
-        let unserved = holders.iter().filter(|holders| !holders.iter().any(|id| counts[id.index()]));
-        (counts.iter().filter(|&&counts| counts).count() as u32, unserved.count() as u32)
-    }
-
-    /// Notes which queues have too few workers.
-    pub(super) fn record_shortages(&mut self) {
-        let needed_max = self.config.workers_expected.max(self.config.workers_min);
-        let is_short = |queue: &Queue| {
-            let able = self.able_workers(queue);
-            able < needed_max && able < self.workers_needed_as_measured(queue, ANY_SIZE)
-        };
-        let shortages = Vec::from_iter(self.queues.iter().map(is_short));
-        for (queue, is_short) in self.queues.list.iter_mut().zip(shortages) {
-            queue.history.short_since = is_short.then(|| queue.history.short_since.unwrap_or(self.now));
-        }
-    }
-
-    /// The live workers that can prove a queue's new batches.
-    pub(super) fn able_workers(&self, queue: &Queue) -> u32 {
-        self.workers.able(queue.current_set())
     }
 
     /// The fewest live workers with which a queue admits a batch of any size now.
@@ -168,13 +129,55 @@ impl Scheduler {
         let if_brief =
             (short_for < queue.settings.cadence).then(|| (measured as f32 * BRIEF_SHORTAGE_SHARE).ceil() as u32);
         let may_ride_out = short_for < self.config.tuning.growth_time && self.could_prove_in_time(queue, size);
-        let least = may_ride_out.then(|| self.workers_up_to(queue, Estimate::Least, size)).flatten();
+        let least = may_ride_out.then(|| self.least_workers_up_to(queue, size)).flatten();
         let to_ride_out = least.map(left_after_zone_loss);
         [to_remeasure, if_brief, to_ride_out]
             .into_iter()
             .flatten()
             .fold(measured, u32::min)
             .max(self.config.workers_min)
+    }
+}
+
+impl Scheduler {
+    pub(super) fn smallest_size(&self, set: KeySetId) -> u32 {
+        self.key_sets.costs(set).and_then(|costs| costs.workload.smaller_sizes.first().copied()).unwrap_or(ANY_SIZE)
+    }
+
+    fn has_room_for_keys(&self, set: KeySetId, size: u32) -> bool {
+        let able = self.workers.ids().filter(|&id| !self.workers[id].is_unable(set));
+        let slices = self.key_sets[set].slices.min(size);
+        self.key_sets.placement_of(set).has_room_for(slices, able, &self.workers, &self.config)
+    }
+
+    /// How many of the workers that pass a test count for a new batch with these keys, and how many of the first
+    /// `size` slices none of them holds.
+    fn workers_and_unserved_slices(&self, set: KeySetId, size: u32, is_meant: impl Fn(WorkerId) -> bool) -> (u32, u32) {
+        let counts =
+            |id| self.workers[id].counts_for_admission(self.now) && self.workers[id].is_able(set) && is_meant(id);
+        let counts = Vec::from_iter(self.workers.ids().map(counts));
+        let holders = &self.key_sets.placement_of(set).holders[..self.key_sets[set].slices.min(size) as usize];
+        let unserved = holders.iter().filter(|holders| !holders.iter().any(|id| counts[id.index()]));
+        (counts.iter().filter(|&&counts| counts).count() as u32, unserved.count() as u32)
+    }
+
+    /// Notes which queues have too few workers.
+    pub(super) fn record_shortages(&mut self) {
+        let needed_max = self.config.workers_expected.max(self.config.workers_min);
+        let survey = self.survey();
+        let is_short = |queue: &Queue| {
+            let able = self.able_workers(queue);
+            able < needed_max && able < survey.workers_needed_as_measured(queue, ANY_SIZE)
+        };
+        let shortages = Vec::from_iter(self.queues.iter().map(is_short));
+        for (queue, is_short) in self.queues.list.iter_mut().zip(shortages) {
+            queue.history.short_since = is_short.then(|| queue.history.short_since.unwrap_or(self.now));
+        }
+    }
+
+    /// The live workers that can prove a queue's new batches.
+    pub(super) fn able_workers(&self, queue: &Queue) -> u32 {
+        self.workers.able(queue.current_set())
     }
 
     /// Whether the live workers could prove one more batch by its deadline. A short deadline is stretched by up to a

@@ -15,7 +15,7 @@ use tutti_api::Fit;
 use tutti_protocol::{NamedKeys, SrsId};
 use tutti_records::{KeySetRecord, QueueSettings};
 
-use super::Scheduler;
+use super::{Scheduler, Survey};
 use crate::costs::Costs;
 use crate::queue::Queue;
 use crate::recent_sizes::mean;
@@ -63,6 +63,12 @@ impl Demand {
     pub fn workers_busy(&self) -> f32 {
         self.worker_time / self.cadence
     }
+
+    /// The time of the queue's work that can fall due within a window.
+    fn due_within(&self, window: f32) -> f32 {
+        let batches = (((window - self.deadline) / self.cadence).floor() + 1.0).max(0.0);
+        batches * self.worker_time * (1.0 - self.early_share)
+    }
 }
 
 impl Scheduler {
@@ -83,47 +89,21 @@ impl Scheduler {
         let own = self.demand(&self.config.settings(settings), &keys, &costs, costs.slices(), Estimate::EnoughWhenFull);
         demands.extend(own.map(|demand| Demand { early_share, ..demand }));
 
-        let (workers, workers_needed) = (self.workers.alive(), workers_for(&demands).max(1));
+        let (workers, workers_needed) = (self.workers.alive(), DemandBound::of(&demands).workers().max(1));
         let (disk_bytes, disk_bytes_needed) = self.disk_for(keys.srs, workload);
         // A background queue takes no time from the others, even if the fleet is too small for them.
         let fits = (settings.is_background || workers_needed <= workers) && disk_bytes_needed <= disk_bytes;
         Fit { fits, workers, workers_needed, disk_bytes, disk_bytes_needed }
     }
 
-    /// The workers that a queue needs, going by their speed. It is capped at the expected number, so a cluster with all
-    /// its workers admits batches even if it is too slow for its cadence. The backlog's limit protects it.
-    ///
-    /// The queue's batches count as having at most `slices_max` slices.
-    pub(super) fn workers_needed_as_measured(&self, queue: &Queue, slices_max: u32) -> u32 {
-        if self.config.workers_min == 0 {
-            return 0;
-        }
-        let measured = self.workers_up_to(queue, Estimate::Least, slices_max).unwrap_or(0);
-        measured.min(self.config.workers_expected).max(self.config.workers_min)
-    }
-
-    /// How many workers like the live ones it takes to serve this queue and the older ones, once that is known.
-    pub(super) fn workers_for_cadence(&self, queue: &Queue) -> Option<u32> {
-        self.workers_up_to(queue, Estimate::Enough, ANY_SIZE)
-    }
-
     /// What a queue asks of the fleet, if it has a deadline and its keys' pace has been measured.
-    pub(super) fn measured_demand(&self, queue: &Queue, estimate: Estimate) -> Option<Demand> {
+    fn measured_demand(&self, queue: &Queue, estimate: Estimate) -> Option<Demand> {
         self.measured_demand_within(queue, estimate, 0..=ANY_SIZE)
     }
 
     fn measured_demand_within(&self, queue: &Queue, estimate: Estimate, sizes: RangeInclusive<u32>) -> Option<Demand> {
         self.workers.typical_pace(self.key_sets[queue.current_set()].keys.srs)?;
         self.demand_of(queue, estimate, sizes)
-    }
-
-    /// A queue counts the older ones and not the newer, so when workers are lost, the newest queues are refused first.
-    pub(super) fn workers_up_to(&self, queue: &Queue, estimate: Estimate, slices_max: u32) -> Option<u32> {
-        let slices_min = if estimate == Estimate::Least { self.overdue_slices(queue, slices_max) } else { 0 };
-        let own = self.measured_demand_within(queue, estimate, slices_min..=slices_max)?;
-        let older = self.queues.iter().filter(|other| other.record.rank < queue.record.rank);
-        let demands = Vec::from_iter(older.filter_map(|other| self.measured_demand(other, estimate)).chain([own]));
-        Some(if estimate == Estimate::Least { workers_for_cadences(&demands) } else { workers_for(&demands) })
     }
 
     fn demand_of(&self, queue: &Queue, estimate: Estimate, sizes: RangeInclusive<u32>) -> Option<Demand> {
@@ -160,14 +140,21 @@ impl Scheduler {
         Some((costs.batch_seconds()? / costs.whole_batch()).min(self.workers.typical_pace(srs)?))
     }
 
-    /// A worker's usual pace. Keys that no batch has used yet are taken to be as quick, for their size, as keys that one
+    /// Each worker's usual pace. Keys that no batch has used yet are taken to be as quick, for their size, as keys that one
     /// has. With no such keys, it goes by the MSM that the worker timed when it started.
-    fn likely_pace(&self, id: WorkerId, srs: SrsId, workload: &Workload) -> f32 {
+    fn likely_paces(&self, srs: SrsId, workload: &Workload) -> impl Fn(WorkerId) -> f32 {
         let measured = self.open_workloads().filter(|&(srs, _)| self.workers.typical_pace(srs).is_some());
-        match measured.min_by_key(|&(other, _)| other != srs) {
+        let nearest = measured.min_by_key(|&(other, _)| other != srs);
+        move |id| match nearest {
             Some((other, its)) => self.workers.pace(id, other).usual * (workload.msm_points / its.msm_points),
             None => self.workers[id].point_ns as f32 / 1e9 * workload.msm_points,
         }
+    }
+
+    /// How often a queue's demand has been estimated in this term. Each time looks at every worker, which is most of what
+    /// admission and the status cost.
+    pub fn demands_estimated(&self) -> u64 {
+        self.demands_estimated.get()
     }
 
     fn open_workloads(&self) -> impl Iterator<Item = (SrsId, &Workload)> {
@@ -195,9 +182,11 @@ impl Scheduler {
         let keys_per_core_max = self.config.keys_per_core_max(costs.slices()) as f32 * keys_in_use;
         let (mut alive, mut all_cores, mut cost_per_second, mut core_pace) = (0.0, 0.0, 0.0, 0.0);
         let mut slices_per_cadence = 0.0;
+        let likely_pace = self.likely_paces(keys.srs, &costs.workload);
+        self.demands_estimated.update(|count| count + 1);
         for id in self.workers.live_ids() {
             let (cores, runs_max) = (self.workers[id].cores as f32, self.workers[id].runs_max(keys.id()) as f32);
-            let pace = proven_pace.unwrap_or_else(|| self.likely_pace(id, keys.srs, &costs.workload));
+            let pace = proven_pace.unwrap_or_else(|| likely_pace(id));
             let served_in = |time: f32| {
                 let by_speed = time * cores / pace / (batch_cost / slices);
                 // Slices that do not all fit in memory take about twice as long.
@@ -241,17 +230,58 @@ impl Scheduler {
     }
 }
 
+impl<'a> Survey<'a> {
+    /// The workers that a queue needs, going by their speed. It is capped at the expected number, so a cluster with all
+    /// its workers admits batches even if it is too slow for its cadence. The backlog's limit protects it.
+    ///
+    /// The queue's batches count as having at most `slices_max` slices.
+    pub(super) fn workers_needed_as_measured(&self, queue: &Queue, slices_max: u32) -> u32 {
+        if self.config.workers_min == 0 {
+            return 0;
+        }
+        let measured = self.least_workers_up_to(queue, slices_max).unwrap_or(0);
+        measured.min(self.config.workers_expected).max(self.config.workers_min)
+    }
+
+    /// The fewest workers for this queue and the older ones, once that is known. A queue does not count the newer ones, so
+    /// when workers are lost, the newest queues are refused first.
+    pub(super) fn least_workers_up_to(&self, queue: &Queue, slices_max: u32) -> Option<u32> {
+        let sizes = self.overdue_slices(queue, slices_max)..=slices_max;
+        let own = self.measured_demand_within(queue, Estimate::Least, sizes)?;
+        let older = self.queues.iter().zip(&self.least_demands).filter(|(it, _)| it.record.rank < queue.record.rank);
+        let older = older.filter_map(|(it, known)| *known.get_or_init(|| self.measured_demand(it, Estimate::Least)));
+        Some(workers_for_cadences(&Vec::from_iter(older.chain([own]))))
+    }
+
+    /// How many workers like the live ones it takes to serve this queue and the older ones, once that is known.
+    pub(super) fn workers_for_cadence(&self, queue: &Queue) -> Option<u32> {
+        self.enough_for(queue).map(|(_, workers)| workers)
+    }
+
+    /// How many workers a queue keeps busy on average, once that is known.
+    pub(super) fn workers_reserved(&self, queue: &Queue) -> Option<f32> {
+        self.enough_for(queue).map(|(demand, _)| demand.workers_busy())
+    }
+
+    fn enough_for(&self, queue: &Queue) -> Option<(Demand, u32)> {
+        let in_one_pass = || {
+            let mut bound = DemandBound::default();
+            let add = |queue: &'a Queue| {
+                let demand = self.measured_demand(queue, Estimate::Enough)?;
+                bound.push(demand);
+                Some((queue.name(), (demand, bound.workers())))
+            };
+            self.all_queues().iter().filter_map(add).collect()
+        };
+        self.enough.get_or_init(in_one_pass).get(queue.name()).copied()
+    }
+}
+
 /// The slices of each batch with the queue's current keys that was lately proven, or is sealed and being proven.
 pub(super) fn sealed_and_proven_sizes(queue: &Queue) -> impl Iterator<Item = u32> {
     let set = queue.current_set();
     let sealed = queue.proving_sealed().filter(move |batch| batch.set == set);
     queue.history.sizes.with(set).chain(sealed.map(|batch| batch.slices.len() as u32))
-}
-
-/// The fewest workers that keep every cadence and, with several queues, every deadline.
-fn workers_for(demands: &[Demand]) -> u32 {
-    let for_deadlines = if demands.len() < 2 { 0.0 } else { workers_for_deadlines(demands) };
-    workers_for_cadences(demands).max(for_deadlines.ceil() as u32)
 }
 
 fn workers_for_cadences(demands: &[Demand]) -> u32 {
@@ -260,14 +290,40 @@ fn workers_for_cadences(demands: &[Demand]) -> u32 {
     alone.max(busy.ceil() as u32)
 }
 
-/// The demand bound. A queue that is alone waits for no other's task.
-pub(super) fn workers_for_deadlines(demands: &[Demand]) -> f32 {
-    let blocked = demands.iter().filter(|_| demands.len() > 1).map(|demand| demand.longest_task).fold(0.0, f32::max);
-    let within = |window: f32| {
-        let batches = |demand: &Demand| (((window - demand.deadline) / demand.cadence).floor() + 1.0).max(0.0);
-        let due: f32 =
-            demands.iter().map(|demand| batches(demand) * demand.worker_time * (1.0 - demand.early_share)).sum();
-        due / (window - blocked).max(f32::EPSILON)
-    };
-    demands.iter().map(|demand| within(demand.deadline)).fold(0.0, f32::max)
+/// The demand bound of a list of queues. Adding a queue takes one pass over the others.
+#[derive(Default)]
+pub(super) struct DemandBound {
+    demands: Vec<Demand>,
+    /// For each demand: the time of all the work that can fall due within its deadline.
+    due: Vec<f32>,
+}
+
+impl DemandBound {
+    pub fn of(demands: &[Demand]) -> Self {
+        let mut bound = DemandBound::default();
+        demands.iter().for_each(|&demand| bound.push(demand));
+        bound
+    }
+
+    fn push(&mut self, demand: Demand) {
+        for (earlier, due) in self.demands.iter().zip(&mut self.due) {
+            *due += demand.due_within(earlier.deadline);
+        }
+        self.demands.push(demand);
+        self.due.push(self.demands.iter().map(|it| it.due_within(demand.deadline)).sum());
+    }
+
+    /// The fewest workers that keep every cadence and, with several queues, every deadline.
+    fn workers(&self) -> u32 {
+        let for_deadlines = if self.demands.len() < 2 { 0.0 } else { self.workers_for_deadlines() };
+        workers_for_cadences(&self.demands).max(for_deadlines.ceil() as u32)
+    }
+
+    /// A queue that is alone waits for no other's task.
+    pub fn workers_for_deadlines(&self) -> f32 {
+        let blocking = self.demands.iter().filter(|_| self.demands.len() > 1);
+        let blocked = blocking.map(|demand| demand.longest_task).fold(0.0, f32::max);
+        let within = |(demand, due): (&Demand, &f32)| due / (demand.deadline - blocked).max(f32::EPSILON);
+        self.demands.iter().zip(&self.due).map(within).fold(0.0, f32::max)
+    }
 }

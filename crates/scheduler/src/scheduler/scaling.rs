@@ -9,7 +9,7 @@ use tutti_records::{LoadRecord, QueueLoad};
 
 use super::Scheduler;
 use super::admission::left_after_zone_loss;
-use super::capacity::{Demand, Estimate, sealed_and_proven_sizes, workers_for_deadlines};
+use super::capacity::{Demand, DemandBound, Estimate, sealed_and_proven_sizes};
 use crate::Settings;
 use crate::damper::Damper;
 use crate::key_sets::KeySet;
@@ -105,7 +105,7 @@ impl Scheduler {
         let blocked_max = reserved.iter().map(|demand| demand.deadline / 2.0).fold(f32::MAX, f32::min);
         reserved.iter_mut().for_each(|demand| demand.longest_task = demand.longest_task.min(blocked_max));
         // A slice runs on one worker, so no more than that many can help with a deadline that is out of reach.
-        let useful = (workers_for_deadlines(&reserved).max(busy).ceil() as u32).min(slices);
+        let useful = (DemandBound::of(&reserved).workers_for_deadlines().max(busy).ceil() as u32).min(slices);
         (slices > 0).then_some(useful.max(least))
     }
 

@@ -130,11 +130,11 @@ impl Scheduler {
             let may_come = id > queue.next_id() && may_wait_for(Wait::EarlierIds);
             return if may_come { Decision::Hold(Wait::EarlierIds) } else { Decision::Refuse(Refusal::OutOfTurn) };
         }
-        let size = inputs.len() as u32;
-        if wait != Wait::Connecting && may_wait_for(Wait::RollCall) && self.needs_roll_call(queue.name(), set, size) {
+        let (size, survey) = (inputs.len() as u32, self.survey());
+        if wait != Wait::Connecting && may_wait_for(Wait::RollCall) && survey.needs_roll_call(queue.name(), set, size) {
             return Decision::Hold(Wait::RollCall);
         }
-        let Err(refused) = self.admission_at(queue.name(), set, size) else { return Decision::Save };
+        let Err(refused) = survey.admission_at(queue.name(), set, size) else { return Decision::Save };
         let are_workers_coming = match refused.why {
             Shortage::Connecting { .. } => true,
             // Only a moment after it joins does a worker answer its first probe, and say which keys it holds.

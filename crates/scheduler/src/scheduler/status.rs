@@ -7,8 +7,8 @@ use tutti_api::{BatchView, FetchProgress, SliceView, Snapshot, Summary, Usage, W
 use tutti_protocol::{Ability, KeySetId, SliceId, SrsId};
 use tutti_records::QueueName;
 
-use super::capacity::{ANY_SIZE, Estimate};
-use super::{Scheduler, Startup};
+use super::capacity::ANY_SIZE;
+use super::{Scheduler, Startup, Survey};
 use crate::LinkId;
 use crate::queue::Queue;
 use crate::rounds::{ProvingBatch, SliceState, milliseconds};
@@ -32,6 +32,12 @@ impl Scheduler {
         self.workers.called(name).is_some_and(|id| self.workers[id].is_draining && !self.workers[id].knows_of_drain)
     }
 
+    fn queue_served_by(&self, id: WorkerId) -> Option<&Queue> {
+        self.queues.of(self.next_task(id)?.0.job)
+    }
+}
+
+impl Survey<'_> {
     /// The fleet in a few numbers, as the clients of one queue see it. `None` if there is no such queue.
     pub fn summary(&self, queue: &str) -> Option<Summary> {
         let queue = self.queues.named(queue)?;
@@ -52,7 +58,11 @@ impl Scheduler {
             slices_without_stand_in: self.slices_with_copies(set, 1),
             backlog: queue.backlog() as u32,
             msm_ms: self.workers.typical_pace(srs).map(|seconds| seconds * 1e3),
-            problems: [self.queue_problems(queue), self.fleet_problems()].concat(),
+            problems: [
+                self.queue_problems(queue),
+                self.fleet_problems.get_or_init(|| self.find_fleet_problems()).clone(),
+            ]
+            .concat(),
         };
         let has_keys = self.is_placed(srs) && summary.keys_missing == 0 && summary.slices_unserved == 0;
         summary.ready = self.workers.able(set) >= summary.expected && has_keys;
@@ -123,9 +133,6 @@ impl Scheduler {
 
     fn queue_view(&self, queue: &Queue) -> tutti_api::Queue {
         let (settings, set) = (&queue.settings, queue.current_set());
-        let demand = self.measured_demand(queue, Estimate::Enough);
-        let workers_reserved = demand.map(|demand| demand.workers_busy());
-        let is_serving = |&id: &WorkerId| self.queue_served_by(id).is_some_and(|served| served.name() == queue.name());
         tutti_api::Queue {
             name: queue.name().to_string(),
             keys: queue.record.sets[queue.record.sets.current].name.clone(),
@@ -141,11 +148,22 @@ impl Scheduler {
             oldest_wait_ms: queue.oldest_wait(self.now).as_millis() as u64,
             late: queue.is_late(self.now),
             deadlines_missed: queue.deadlines_missed,
-            workers_reserved,
-            workers_busy: self.workers.live_ids().filter(is_serving).count() as u32,
+            workers_reserved: self.workers_reserved(queue),
+            workers_busy: self.workers_busy_with(queue),
             core_seconds: queue.proving().fold(queue.core_time, |sum, batch| sum + batch.core_time).as_secs_f64(),
             problems: self.queue_problems(queue),
         }
+    }
+
+    fn workers_busy_with(&self, queue: &Queue) -> u32 {
+        let count = || {
+            let mut busy = BTreeMap::new();
+            for served in self.workers.live_ids().filter_map(|id| self.scheduler().queue_served_by(id)) {
+                *busy.entry(served.name()).or_default() += 1;
+            }
+            busy
+        };
+        self.workers_busy.get_or_init(count).get(queue.name()).copied().unwrap_or(0)
     }
 
     /// What is wrong with one queue. It says nothing of any other, since its clients may read it.
@@ -217,7 +235,7 @@ impl Scheduler {
     }
 
     /// What is wrong with the workers.
-    fn fleet_problems(&self) -> Vec<String> {
+    fn find_fleet_problems(&self) -> Vec<String> {
         let (mut problems, expected) = (Vec::new(), self.config.workers_expected);
         let unknown = self.workers_unseen();
         if unknown > 0 {
@@ -262,10 +280,6 @@ impl Scheduler {
     /// Whether the workers have been told all the keys of this SRS that they should fetch.
     fn is_placed(&self, srs: SrsId) -> bool {
         self.startup == Startup::Complete && !self.key_sets.placements[&srs].has_changed
-    }
-
-    fn queue_served_by(&self, id: WorkerId) -> Option<&Queue> {
-        self.queues.of(self.next_task(id)?.0.job)
     }
 
     /// A worker's time for a task over a typical worker's, with the SRS where that is least.

@@ -191,7 +191,7 @@ fn refusals_count_once_in_a_cadence_and_the_status_admits_while_small_batches_ge
     assert_eq!(rollup.wanted(), 9);
     assert_eq!((rollup.send(6, FULL), rollup.wanted()), (6, 13));
 
-    let (queue, summary) = (rollup.fleet.scheduler.queues().remove(0), rollup.fleet.summary());
+    let (queue, summary) = (rollup.fleet.scheduler.survey().queues().remove(0), rollup.fleet.summary());
     assert!(queue.admitting && !summary.admitting_full && summary.needed <= summary.alive, "{summary:?}");
     assert!(queue.problems[0].starts_with("full batches are refused"), "{queue:?}");
     assert!(rollup.seal(SMALL));
@@ -213,7 +213,7 @@ fn a_new_leader_misses_no_worker_of_a_fleet_at_zero_until_a_batch_calls_it_back(
     rollup.replace_leader(0);
     for cadences in [0, 20] {
         rollup.wait(cadences);
-        let snapshot = rollup.fleet.scheduler.snapshot(rollup.fleet.now, None);
+        let snapshot = rollup.fleet.scheduler.survey().snapshot(rollup.fleet.now, None);
         assert_eq!((snapshot.workers_unseen, snapshot.summary.problems), (0, vec![]));
     }
     rollup.send(1, FULL);

@@ -97,7 +97,7 @@ impl Churn {
     }
 
     pub fn summary(&self) -> Summary {
-        self.scheduler.summary(super::QUEUE).unwrap()
+        self.scheduler.survey().summary(super::QUEUE).unwrap()
     }
 
     fn act(&mut self, action: Action) {

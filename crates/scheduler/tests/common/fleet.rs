@@ -184,15 +184,15 @@ impl Fleet {
     }
 
     pub fn summary(&self) -> Summary {
-        self.scheduler.summary(super::QUEUE).unwrap()
+        self.scheduler.survey().summary(super::QUEUE).unwrap()
     }
 
     pub fn admission(&self) -> Result<(), Refused> {
-        self.scheduler.admission(super::QUEUE, super::set())
+        self.scheduler.survey().admission(super::QUEUE, super::set())
     }
 
     pub fn admission_at(&self, slices: u32) -> Result<(), Refused> {
-        self.scheduler.admission_at(super::QUEUE, super::set(), slices)
+        self.scheduler.survey().admission_at(super::QUEUE, super::set(), slices)
     }
 
     fn finish(&mut self, worker: usize, mut work: Work<()>, result: TaskResult) {

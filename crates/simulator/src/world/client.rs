@@ -241,7 +241,7 @@ impl World<'_> {
         let Some(index) = self.leader() else { return Vec::new() };
         let is_due = |queue: &usize| self.client.has_begun || self.scenario.queues[*queue].added_after.is_none();
         let names = Vec::from_iter((0..self.scenario.queues.len()).filter(is_due).map(model::queue_name));
-        names.iter().map(|name| self.leading(index).scheduler.summary(name).unwrap_or_default()).collect()
+        names.iter().map(|name| self.leading(index).scheduler.survey().summary(name).unwrap_or_default()).collect()
     }
 
     async fn finish(&mut self) {
@@ -253,7 +253,7 @@ impl World<'_> {
     /// A leader that has heard of a queue's last outcome must count its late proofs, under all leaders.
     fn check_missed_deadlines(&mut self) {
         let index = self.leader().expect("a cluster that is whole has a leader");
-        for shown in self.leading(index).scheduler.queues() {
+        for shown in self.leading(index).scheduler.survey().queues() {
             let queue: usize = shown.name.parse().expect("a queue's name is its place");
             let missed = self.referee.record.queues[queue].deadlines_missed;
             let is_right =
