@@ -893,10 +893,10 @@ components:
         - public_inputs
         - proof
         type: object
-      - description: Invalid, cancelled, or not starting where the last proof ended. This is an outcome, and never changes.
+      - description: It has no proof, and its `code` says why. This is an outcome, and never changes.
         properties:
           reason:
-            description: Says which. It names the slice and the payment or constraint, or the batch of the last proof.
+            description: Why, for people. It names the slice and the payment or constraint, or the batch of the last proof.
             type: string
           state:
             const: failed
@@ -912,6 +912,11 @@ components:
         cancelled:
           description: True while a batch that is cancelled waits for its turn to fail. Otherwise this is absent.
           type: boolean
+        code:
+          anyOf:
+          - $ref: '#/components/schemas/FailureCode'
+          - type: 'null'
+          description: The kind of failure, if it has failed. This is absent if it is `lost`, and from outcomes that were stored without one.
         key:
           description: The verifying key that its outcome is for, as 0x and the hex of keccak256("tutti/v1/key" ‖ key). It is absent until there is an outcome, and for a batch that a restore has lost.
           type:
@@ -1079,6 +1084,27 @@ components:
       required:
       - draining
       type: object
+    FailureCode:
+      description: The kind of a failure. A later release may add kinds.
+      oneOf:
+      - const: invalid
+        description: The circuit refuses the batch, or a constraint is broken. The same batch would fail again.
+        type: string
+      - const: circuit_crashed
+        description: 'The circuit''s code crashed on the batch, or passed its limit of time or memory, on the leader and on workers. The batch may be valid: mend the circuit or raise the limit, and submit it again.'
+        type: string
+      - const: broken_chain
+        description: It does not start where the last proof ended.
+        type: string
+      - const: cancelled
+        description: Somebody cancelled it.
+        type: string
+      - const: body_lost
+        description: The cluster lost every copy of its body. Submit it again.
+        type: string
+      - const: unsound_keys
+        description: Its keys are unsound, so the cluster proves nothing with them. Submit it again under new keys.
+        type: string
     FetchProgress:
       description: How far the workers have got with the set of keys beside a queue's current one. It prints as a sentence.
       properties:

@@ -21,6 +21,9 @@ pub struct Batch {
     /// How far it has got.
     #[serde(flatten)]
     pub state: State,
+    /// The kind of failure, if it has failed. This is absent if it is `lost`, and from outcomes that were stored without one.
+    #[serde(default, deserialize_with = "if_readable", skip_serializing_if = "Option::is_none")]
+    pub code: Option<FailureCode>,
     /// True if a restore of the ledger has lost this batch, or what became of it. Its state is then `failed`, but it may
     /// have been proven, and a receipt that was published for it is still valid. Otherwise this is absent.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
@@ -81,11 +84,32 @@ pub enum State {
         /// The proof, as 0x and lower-case hex.
         proof: String,
     },
-    /// Invalid, cancelled, or not starting where the last proof ended. This is an outcome, and never changes.
+    /// It has no proof, and its `code` says why. This is an outcome, and never changes.
     Failed {
-        /// Says which. It names the slice and the payment or constraint, or the batch of the last proof.
+        /// Why, for people. It names the slice and the payment or constraint, or the batch of the last proof.
         reason: String,
     },
+}
+
+/// The kind of a failure. A later release may add kinds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(test, derive(schemars::JsonSchema))]
+#[serde(rename_all = "snake_case")]
+#[non_exhaustive]
+pub enum FailureCode {
+    /// The circuit refuses the batch, or a constraint is broken. The same batch would fail again.
+    Invalid,
+    /// The circuit's code crashed on the batch, or passed its limit of time or memory, on the leader and on workers. The batch
+    /// may be valid: mend the circuit or raise the limit, and submit it again.
+    CircuitCrashed,
+    /// It does not start where the last proof ended.
+    BrokenChain,
+    /// Somebody cancelled it.
+    Cancelled,
+    /// The cluster lost every copy of its body. Submit it again.
+    BodyLost,
+    /// Its keys are unsound, so the cluster proves nothing with them. Submit it again under new keys.
+    UnsoundKeys,
 }
 
 impl State {
@@ -95,10 +119,10 @@ impl State {
     }
 }
 
-/// An outcome stays in the ledger as its release wrote it. Statistics that another release cannot read must not keep a
-/// client from the proof beside them.
-fn if_readable<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<Stats>, D::Error> {
-    Ok(Stats::deserialize(serde_json::Value::deserialize(deserializer)?).ok())
+/// An outcome stays in the ledger as its release wrote it. Statistics or a code that another release cannot read must not
+/// keep a client from the outcome beside them.
+fn if_readable<'de, D: Deserializer<'de>, T: Deserialize<'de>>(deserializer: D) -> Result<Option<T>, D::Error> {
+    Ok(T::deserialize(serde_json::Value::deserialize(deserializer)?).ok())
 }
 
 #[cfg(test)]
@@ -113,5 +137,15 @@ mod tests {
         };
         assert_eq!(read(r#"{"total_ms": 7, "newer": true}"#), Some(7));
         assert_eq!(read(r#"{"total_ms": 7, "work": null}"#), None);
+    }
+
+    #[test]
+    fn a_failure_can_be_read_with_no_code_and_with_an_unknown_one() {
+        let read = |code: &str| {
+            let json = format!(r#"{{"batch_id": 1, "state": "failed", "reason": "no"{code}}}"#);
+            serde_json::from_str::<Batch>(&json).unwrap().code
+        };
+        assert_eq!(read(r#", "code": "circuit_crashed""#), Some(FailureCode::CircuitCrashed));
+        assert_eq!([read(""), read(r#", "code": "newer""#)], [None; 2]);
     }
 }

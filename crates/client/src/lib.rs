@@ -51,7 +51,7 @@ pub use reqwest::Url;
 use serde::de::{self, DeserializeOwned};
 pub use tutti_api as api;
 use tutti_api::{Acknowledgement, Draining, KeySets, Snapshot, Timeline};
-pub use tutti_api::{Batch, Rewind, State, Status};
+pub use tutti_api::{Batch, FailureCode, Rewind, State, Status};
 pub use tutti_protocol::LedgerId;
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);

@@ -131,6 +131,9 @@ pub enum Failure {
     /// The coordinator's own check has found it invalid.
     #[error("{0}")]
     Invalid(String),
+    /// The circuit's code has crashed on it, in that check and on workers. It may be valid.
+    #[error("{0}")]
+    Crashed(String),
     /// It does not start where the last proof ended.
     #[error("{0}")]
     BreaksChain(String),

@@ -52,7 +52,7 @@ fn a_crash_in_the_check_fails_the_batch_once_a_worker_with_more_time_confirms_it
         fleet.run(SECOND, needing(Duration::MAX));
         fleet.handle(check_crashed());
         fleet.run(SECOND, needing(Duration::MAX));
-        assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+        assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Crashed("it crashed".into()))]);
     }
 }
 
@@ -72,7 +72,7 @@ fn a_worker_whose_replies_are_wrong_cannot_keep_a_batch_that_crashes_from_failin
     fleet.run(100 * SECOND, &lie);
     fleet.handle(check_crashed());
     fleet.run(1000 * SECOND, &lie);
-    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Crashed("it crashed".into()))]);
 }
 
 #[test]
@@ -105,7 +105,7 @@ fn a_worker_that_claims_a_witness_and_leaves_cannot_keep_a_batch_that_crashes_fr
     assert!(checks(&fleet).contains(&Some(1)));
     fleet.handle(check_crashed());
     fleet.run(1000 * SECOND, &claim);
-    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Crashed("it crashed".into()))]);
 }
 
 /// The second worker is away while the first, and the leader's check, crash on slice 1.
@@ -132,7 +132,7 @@ fn a_worker_that_comes_back_soon_confirms_a_crash() {
     let mut fleet = crashing_on_the_only_worker_that_is_there();
     fleet.connect(1);
     fleet.run(5 * SECOND, needing(Duration::MAX));
-    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Crashed("it crashed".into()))]);
 }
 
 #[test]
@@ -165,7 +165,7 @@ fn the_word_of_a_lone_worker_that_has_been_replaced_confirms_no_crash() {
 
         let mut fleet = after_the_lone_worker_is_replaced(has_overlap);
         fleet.run(5 * SECOND, needing(Duration::MAX));
-        assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+        assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Crashed("it crashed".into()))]);
     }
 }
 
@@ -179,7 +179,7 @@ fn a_lone_worker_that_was_away_when_the_check_crashed_confirms_that_on_its_retur
     fleet.run(100 * SECOND, needing(Duration::MAX));
     fleet.connect(0);
     fleet.run(5 * SECOND, needing(Duration::MAX));
-    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Crashed("it crashed".into()))]);
 }
 
 /// A worker that has refused a slice is not given it again.
@@ -190,7 +190,7 @@ fn a_worker_that_refuses_a_slice_cannot_keep_a_batch_that_crashes_from_failing()
     fleet.run(SECOND, &refuse);
     fleet.handle(check_crashed());
     fleet.run(SECOND, &refuse);
-    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Crashed("it crashed".into()))]);
 }
 
 /// For five minutes workers come and go, and each check crashes after a while. Then all the workers stay.
@@ -257,7 +257,7 @@ fn long_tries_of_a_witness_that_never_ends_get_no_batch_refused() {
         }
     }
     assert!(most_past_limit >= 2, "too few tries passed the hard limit together");
-    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("it crashed".into()))]);
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Crashed("it crashed".into()))]);
 }
 
 #[test]
@@ -347,16 +347,17 @@ fn with_a_fatal_crash_after_unanswered_slices() -> Fleet {
 fn a_confirmed_crash_does_not_hide_an_earlier_invalid_slice() {
     let passed = |slice| Event::Checked { job: JOB, slice: Some(slice), result: Ok(()) };
     let failed = Event::Checked { job: JOB, slice: Some(1), result: Err("slice 1 is invalid".into()) };
-    for (answers, reason) in
-        [(vec![passed(0), failed], "slice 1 is invalid"), (vec![passed(0), passed(1), passed(2)], "slice 3 crashed")]
-    {
+    for (answers, failure) in [
+        (vec![passed(0), failed], Failure::Invalid("slice 1 is invalid".into())),
+        (vec![passed(0), passed(1), passed(2)], Failure::Crashed("slice 3 crashed".into())),
+    ] {
         let mut fleet = with_a_fatal_crash_after_unanswered_slices();
         for (slice, answer) in (0..).zip(answers) {
             assert_eq!(fleet.outcomes, []);
             assert_eq!(checks(&fleet).last(), Some(&Some(slice)));
             fleet.handle(answer);
         }
-        assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid(reason.into()))]);
+        assert_eq!(fleet.outcomes, [Outcome::Failure(failure)]);
     }
 }
 
@@ -366,7 +367,7 @@ fn of_two_slices_that_crash_the_reason_names_the_first() {
     fleet.stalled.clear();
     fleet.handle(Event::CheckCrashed { job: JOB, slice: 0, reason: "slice 0 crashed".into() });
     fleet.run(100 * SECOND, |_, work| if work.run.slice % 3 == 0 { TaskResult::Crashed } else { right(work) });
-    let first = Outcome::Failure(Failure::Invalid("slice 0 crashed".into()));
+    let first = Outcome::Failure(Failure::Crashed("slice 0 crashed".into()));
     assert_eq!(fleet.outcomes, [first]);
 }
 
@@ -387,7 +388,7 @@ fn an_earlier_slice_that_crashes_in_its_check_and_that_workers_refuse_gives_the_
     fleet.stalled.clear();
     fleet.handle(Event::CheckCrashed { job: JOB, slice: 0, reason: "slice 0 crashed".into() });
     fleet.run(100 * SECOND, |_, work| if work.run.slice == 0 { TaskResult::Refused } else { TaskResult::Crashed });
-    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Invalid("slice 0 crashed".into()))]);
+    assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Crashed("slice 0 crashed".into()))]);
 }
 
 #[test]

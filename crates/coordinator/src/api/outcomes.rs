@@ -101,6 +101,7 @@ async fn fresh_batch_json(call @ Call { queue, .. }: &Call, id: BatchId) -> Answ
         return Ok(outcome::to_json(&Batch {
             batch_id: id,
             state,
+            code: None,
             lost: false,
             rewinds,
             cancelled,

@@ -94,10 +94,10 @@ impl Batch {
     /// Fails the batch whatever its witness, even if it has a proof that is not published yet.
     pub fn reject(&mut self, failure: Failure, out: &mut Outbox) {
         let stats = match &self.stage {
-            // The first reason stands, unless the batch is only invalid. So the reason does not depend on whether the
+            // The first reason stands, unless only a check has given it. So the reason does not depend on whether the
             // workers had begun.
             Stage::Ended { outcome: Outcome::Failure(earlier), is_publishing, .. }
-                if *is_publishing || !matches!(earlier, Failure::Invalid(_)) =>
+                if *is_publishing || !matches!(earlier, Failure::Invalid(_) | Failure::Crashed(_)) =>
             {
                 return;
             }

@@ -144,7 +144,7 @@ impl ProvingBatch {
     /// One bad payment can make later slices invalid too, and the reason must name the first. So an invalid or poisoned
     /// slice fails the batch only once each slice before it has a reply, or has passed a check. The slice of
     /// [`Self::earlier_trial`] gives the reason in a poisoned slice's place, once workers have crashed on it or refused it.
-    fn failure(&self) -> Option<&str> {
+    fn failure(&self) -> Option<Failure> {
         let is_decisive = |slice| match self.finding(slice) {
             Finding::Unchecked | Finding::Checking | Finding::Valid => false,
             Finding::Invalid | Finding::Poisoned => self.first_in_doubt_before(slice).is_none(),
@@ -153,7 +153,8 @@ impl ProvingBatch {
             }
         };
         self.inquiry.checks.iter().find_map(|(slice, check)| match check {
-            Check::Failed(reason) | Check::Crashed(reason) if slice.is_none_or(is_decisive) => Some(reason.as_str()),
+            Check::Failed(reason) if slice.is_none_or(is_decisive) => Some(Failure::Invalid(reason.clone())),
+            Check::Crashed(reason) if slice.is_none_or(is_decisive) => Some(Failure::Crashed(reason.clone())),
             _ => None,
         })
     }
@@ -249,8 +250,7 @@ impl ProvingBatch {
     /// it invalid. Otherwise it asks for the checks that a poisoned slice, or else refusals, still call for.
     pub(super) fn act_on_findings(&mut self) {
         self.convict_false_refusers(false);
-        if let Some(reason) = self.failure() {
-            let failure = Failure::Invalid(reason.into());
+        if let Some(failure) = self.failure() {
             self.stop_checks(|_| true);
             self.effects.push(Effect::Ended(Outcome::Failure(failure)));
         } else if let Some(poisoned) = self.first_poisoned_slice() {

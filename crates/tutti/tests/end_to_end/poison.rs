@@ -31,7 +31,9 @@ async fn every_worker_is_back(cluster: &Cluster) {
 async fn fails_and_the_next_is_proven(poison: Poison, words: &str) {
     let cluster = Cluster::start_poisoned(FLAGS).await;
     cluster.prove(1).await;
-    let reason = cluster.failure(cluster.submit_poisoned(2, poison, 2).await).await;
+    let id = cluster.submit_poisoned(2, poison, 2).await;
+    let reason = cluster.failure(id).await;
+    assert_eq!(cluster.client.batch(id).await.unwrap().code, Some(tutti_client::FailureCode::CircuitCrashed));
     assert!(reason.starts_with("slice 2: ") && reason.contains(words), "{reason}");
     cluster.prove(3).await;
     every_worker_is_back(&cluster).await;
