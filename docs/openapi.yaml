@@ -41,7 +41,7 @@ paths:
         Where the circuit carries a state, a batch fails in its turn unless it starts where the last proof ended. A
         batch that is sent after another was acknowledged gets a later id. Uploads that overlap have no promised order,
         but a batch that starts at a state which the queue does not know waits up to 2 s for the batch before it. It then
-        gets 503 if that batch may still be on its way: a coordinator is silent, or an earlier upload is open.
+        gets 503 if that batch may still be on its way: a coordinator is silent, or an earlier upload with a length is open.
       parameters: &submitBatchParameters
         - $ref: "#/components/parameters/Rewind"
         - $ref: "#/components/parameters/RewindFrom"

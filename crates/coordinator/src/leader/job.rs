@@ -35,6 +35,8 @@ pub(super) struct Job {
     /// The split batch. It is set when the upload ends, or when the batch is read back from the ledger, and is cleared
     /// when the scheduler unloads it.
     pub loaded: Option<Arc<Loaded>>,
+    /// Whether its upload has stated its length, as that of a batch which is whole at its client does.
+    pub has_length: bool,
     /// Where the upload waits to be told to save the batch.
     pub seal: Option<oneshot::Sender<Result<(), Refusal>>>,
     /// The Tokio tasks that read, check or publish the batch. They are aborted when it is unloaded or forgotten.

@@ -5,18 +5,19 @@
 //! | During the hold | The batch is |
 //! |---|---|
 //! | a batch that it follows is saved | saved at once |
-//! | none is, but one may be held up: a coordinator was silent, or an earlier upload is still open | refused with 503 |
+//! | none is, but one may be held up: a coordinator was silent, or an earlier whole batch is still arriving | refused with 503 |
 //! | none is, and none can be held up | saved, and fails in its turn |
 
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use tutti_ledger::{Error, View};
+use tutti_ledger::{Error, Peer, View};
 use tutti_protocol::JobId;
 use tutti_records::{Digest, Edit, StateTransition, Subject, Tip};
 
 use super::Leader;
 use crate::problem::Problem;
+use crate::roster::CoordinatorRecord;
 
 /// Counts from the seal. It is ample for a standby to notice its leader and begin to pass an upload on, and short of the
 /// time after which clients send again.
@@ -40,14 +41,14 @@ impl Leader {
         let mut was_any_silent = false;
         loop {
             // In this order, an upload that is saved between the two looks shows in at least one.
-            let is_behind_upload = self.view(|scheduler, _| scheduler.has_earlier_upload(batch.job));
+            let is_behind_upload = self.has_earlier_whole_upload(batch.job);
             let view = self.term.view();
             if batch.starts_at_known_state(&view).await? {
                 return Ok(());
             }
             let mirrors = usize::from(view.state().mirrors());
             let others = self.context.ledger.health().others;
-            was_any_silent |= others.values().filter(|other| other.silence < SILENCE_MAX).count() + 1 < mirrors;
+            was_any_silent |= others.values().filter(|other| hides_no_upload(other)).count() + 1 < mirrors;
             let is_over = batch.sealed_at.elapsed() >= HOLD_TIME;
             match (is_behind_upload, was_any_silent) {
                 (true, _) if is_over => return Err(refusal("an earlier upload that is still open may be that batch")),
@@ -57,6 +58,16 @@ impl Leader {
             }
         }
     }
+
+    /// An upload of no stated length may be filling for minutes, so it does not count.
+    fn has_earlier_whole_upload(&self, job: JobId) -> bool {
+        let state = self.lock();
+        state.scheduler.earlier_uploads(job).any(|earlier| state.jobs.get(&earlier).is_some_and(|it| it.has_length))
+    }
+}
+
+fn hides_no_upload(other: &Peer) -> bool {
+    other.silence < SILENCE_MAX || CoordinatorRecord::of(other).is_some_and(|record| record.has_stopped)
 }
 
 impl Unnamed<'_> {

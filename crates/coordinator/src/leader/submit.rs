@@ -216,7 +216,8 @@ impl Attempt<'_> {
         if !state.scheduler.queue(&upload.queue).is_some_and(|record| is_unchanged(&record.sets)) {
             return Err(NotSaved::KeysChanged);
         }
-        state.jobs.insert(job, Job::new(keys.record.slices, leader.now()));
+        let new = Job::new(keys.record.slices, leader.now());
+        state.jobs.entry(job).insert_entry(new).get_mut().has_length = upload.length.is_some();
         let (queue, idempotency_key) = (upload.queue.clone(), upload.terms.name_of_copies());
         let began_at = leader.clock.time_at(upload.began);
         leader.apply(&mut state, Event::Opened { job, queue, set: keys.id(), idempotency_key, began_at });

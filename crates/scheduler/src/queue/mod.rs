@@ -123,11 +123,14 @@ impl Queue {
         (batch.first_choice == self.current_set()).then_some(batch.set)
     }
 
-    /// Whether an upload that began before this one, and is no copy of it, has yet to be saved or refused.
-    pub fn has_earlier_upload(&self, job: JobId) -> bool {
-        let mut unsaved = self.batches.iter().filter(|batch| batch.saved.is_none());
-        let Some(own) = unsaved.clone().find(|batch| batch.job == job) else { return false };
-        unsaved.any(|other| other.opened_at < own.opened_at && other.idempotency_key != own.idempotency_key)
+    /// The uploads that began before this one, are no copies of it, and have yet to be saved or refused.
+    pub fn earlier_uploads(&self, job: JobId) -> impl Iterator<Item = JobId> {
+        let unsaved = self.batches.iter().filter(|batch| batch.saved.is_none());
+        let own = unsaved.clone().find(|batch| batch.job == job);
+        let is_earlier = move |other: &&Batch| {
+            own.is_some_and(|own| other.opened_at < own.opened_at && other.idempotency_key != own.idempotency_key)
+        };
+        unsaved.filter(is_earlier).map(|batch| batch.job)
     }
 
     /// The keys of a batch that is not saved, if workers have begun on it.

@@ -62,9 +62,9 @@ impl Wait {
 }
 
 impl Scheduler {
-    /// Whether an upload to the same queue began before this one, and has yet to be saved or refused.
-    pub fn has_earlier_upload(&self, job: JobId) -> bool {
-        self.queues.of(job).is_some_and(|queue| queue.has_earlier_upload(job))
+    /// The uploads to the same queue that began before this one, and have yet to be saved or refused.
+    pub fn earlier_uploads(&self, job: JobId) -> impl Iterator<Item = JobId> {
+        self.queues.of(job).into_iter().flat_map(move |queue| queue.earlier_uploads(job))
     }
 
     pub(super) fn on_sealed(&mut self, job: JobId, named_id: Option<BatchId>, inputs: Vec<Bytes>) {

@@ -166,12 +166,15 @@ async fn a_chained_post_does_not_overtake_one_that_ended_at_a_paused_coordinator
 async fn a_chained_post_does_not_overtake_one_that_is_slow_to_reach_the_leader() {
     let (cluster, batches) = start_chain().await;
     let (leader, standby) = roles(&cluster).await;
-    let earlier = Upload::begin(&cluster, &standby, &batches[0]).await;
+    let headers = format!("authorization: Bearer {}\r\ncontent-length: {}", cluster.token(), batches[0].len());
+    let mut earlier = Upload::with_headers(&cluster, &standby, &headers).await;
+    let (most, rest) = batches[0].split_at(batches[0].len() - 1);
+    earlier.write(most).await;
     uploads_are_open(&cluster, 1).await;
     send(&cluster, &leader, &batches[1]).await.answer().await.assert_is(503, "an earlier upload");
 
-    let (later, earlier) = tokio::join!(cluster.client.submit(batches[1].clone(), "later"), earlier.seal());
-    assert_eq!([earlier.id(), later.unwrap().batch_id], [2, 3]);
+    let (later, ()) = tokio::join!(cluster.client.submit(batches[1].clone(), "later"), earlier.write(rest));
+    assert_eq!([earlier.answer().await.id(), later.unwrap().batch_id], [2, 3]);
     cluster.proof(3).await;
 }
 
@@ -186,6 +189,17 @@ async fn the_child_of_a_failed_batch_is_saved_while_a_coordinator_is_silent() {
     pause(&cluster, &standby).await;
     assert_eq!(send(&cluster, &leader, &batches[1]).await.answer().await.id(), 3);
     assert!(cluster.failure(3).await.contains("that of batch 1"));
+}
+
+#[tokio::test]
+async fn a_skip_is_saved_beside_a_coordinator_that_was_stopped_and_an_upload_that_is_filling() {
+    let (mut cluster, batches) = start_chain().await;
+    let (leader, standby) = roles(&cluster).await;
+    cluster.end(&standby, Signal::TERM).await;
+    let _filling = Upload::begin(&cluster, &leader, &batches[0]).await;
+    uploads_are_open(&cluster, 1).await;
+    assert_eq!(send(&cluster, &leader, &batches[1]).await.answer().await.id(), 2);
+    assert!(cluster.failure(2).await.contains("that of batch 1"));
 }
 
 async fn pause(cluster: &Cluster, node: &str) {
