@@ -7,6 +7,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
+use tutti_client::api::KeyRole;
 use tutti_client::{Batch, Client, Error, State, Status};
 use tutti_keys::Hash;
 
@@ -161,8 +162,9 @@ pub enum Fate {
 /// The fate of a batch, as of `status`.
 pub async fn fate(client: &Client, status: &Status, batch_id: u64) -> Result<Fate, Error> {
     let mut line = Line::new(status.circuit.as_ref().and_then(|circuit| circuit.state_length));
+    let mut keys = HashSet::new();
     for id in batch_id..=status.last_accepted {
-        let Batch { state, cancelled, rewinds, .. } = match client.batch(id).await {
+        let Batch { state, cancelled, rewinds, key, .. } = match client.batch(id).await {
             Err(Error::Rejected { status: 410, .. }) | Ok(Batch { lost: true, .. }) => {
                 return Ok(Fate::Unknown(format!("the outcome of batch {id} is gone")));
             }
@@ -177,13 +179,21 @@ pub async fn fate(client: &Client, status: &Status, batch_id: u64) -> Result<Fat
         }
         if let State::Published { public_inputs, .. } = state {
             line.add(&public_inputs);
+            keys.extend(key);
         }
     }
     Ok(match line.state_length {
         _ if line.has_last_proof => Fate::Stands,
-        Some(_) => Fate::Void,
-        None => Fate::Unknown("the cluster does not say whether the later proofs go on from it".into()),
+        Some(_) if are_all_current(client, &keys).await? => Fate::Void,
+        _ => Fate::Unknown("the cluster does not say whether the later proofs go on from it".into()),
     })
+}
+
+/// Whether these verifying keys are all of the queue's current set. Other keys may have a chain of their own, and a state
+/// of another length, so their proofs show no rewind.
+async fn are_all_current(client: &Client, keys: &HashSet<String>) -> Result<bool, Error> {
+    let current = client.key_sets().await?.sets.into_iter().find(|set| set.role == KeyRole::Current);
+    Ok(current.is_some_and(|set| keys.iter().all(|key| *key == set.key || set.smaller_keys.contains(key))))
 }
 
 /// A proof, and the later ones that go on from it.

@@ -61,12 +61,16 @@ def the_python_client_stays_with_a_coordinator_that_answers(control):
 class Unavailable(BaseHTTPRequestHandler):
     def do_PUT(self):
         self.rfile.read(int(self.headers["Content-Length"]))
-        self.send_error(503)
+        self.send_response(503)
+        self.send_header("Content-Type", "text/html")
+        self.send_header("Retry-After", "Fri, 31 Dec 1999 23:59:59 GMT")
+        self.end_headers()
+        self.wfile.write(b"<h1>Service Unavailable</h1>")
 
 
 @fixed
 def the_python_client_outlasts_a_503_in_html(control):
-    """A load balancer with no ready coordinator is listed first, or in the control last."""
+    """A load balancer with no ready coordinator is listed first, or in the control last. Its `Retry-After` is a date."""
     balancer = HTTPServer(("127.0.0.1", free_port()), Unavailable)
     meanwhile(balancer.serve_forever)
     client = run_the_python_client(f"http://127.0.0.1:{balancer.server_port}", control)
@@ -163,6 +167,24 @@ def a_submit_that_is_run_again_gives_no_abandoned_id(control):
     submitted_id(cluster, "empty --wait --rewind")
     again = submitted_id(cluster)
     return again == (1 if control else 3), f"the second run got {again}"
+
+
+@fixed
+def a_submit_that_is_run_again_takes_another_chains_proof_for_no_rewind(control):
+    """The queue has changed to keys on another curve, and has proven a batch with them. The control has not."""
+    cluster = Cluster(f"{PAYMENTS} --payments 1").start(workers=0, flags="--workers-needed 0")
+    cluster.generate()
+    kill_a_submit(cluster)
+    cluster.start_worker("w0")
+    need(cluster.outcome(1)["state"] == "published", "the first batch is not proven")
+    if not control:
+        run(f"tutti setup --dir . --keys keys/v2 {PAYMENTS.replace('bn254', 'bls12-381')} --payments 1")
+        run(f"tutti keys add v2 --force {cluster.api} && tutti keys switch v2 --force {cluster.api}")
+        run("mkdir v2 && tutti generate --dir v2 --keys keys/v2 --seed 9 --out other")
+        cluster.prove(Path("other").read_bytes())
+    before = cluster.status()["last_accepted"]
+    again, saved = attempt(f"tutti submit batch {cluster.api}"), cluster.status()["last_accepted"]
+    return saved == before, f"{saved} batches are saved: {again.said}"
 
 
 @fixed
