@@ -507,30 +507,22 @@ The runs had no settler, payments, upgrade, joined worker or zone, and bear on n
 | The example sequencer's empty batch is cancelled, and the next block is settled with no receipt kept | True, and harmless: the contract and the receipts ended in one state. Meanwhile the settler wrongly advised a rewind |
 | A list of API tokens that is cut at a line's end passes for whole | True by the code, and not run. It can only shut tokens out |
 | `restore` takes an archive inside the `--data-dir` | True, and harmless. It writes nothing there, and the coordinator refuses to start until the archive is moved |
+| After a change to keys of another chain, `tutti submit` takes a killed run's batch for void | True: it saved the file again, which with `--rewind` could abandon later proofs. Fixed: proofs under other keys show no rewind, so it saves nothing and says why. `a_submit_that_is_run_again_takes_another_chains_proof_for_no_rewind` |
+| After a `rewind` that could not cancel, the example sequencer's `run` against another cluster cancels that cluster's batches | True. Fixed: `sealed.json` names each batch's ledger. An entry from before that still goes by its queue alone. `a_run_against_another_cluster_cancels_none_of_its_batches` |
+| `tutti payments rebuild` replaces undo records with no `.cut` note | True: `prune` then deleted a record that `--keep` covered. Fixed. `a_rebuild_with_another_cut_lets_no_prune_delete_what_is_to_be_kept` |
+| The manual's Python client dies on a 503 whose `Retry-After` is a date | True. Fixed, and `the_python_client_outlasts_a_503_in_html` now sends such a date |
+| The manual's clients stop at a gateway's 404 | By reading, only if the gateway sends it as `application/problem+json`. They then stop with that error, and claim nothing about the batch |
+| A gateway that replaces the body of a coordinator's 404 stops the settler | By reading, the client takes no such answer as final, and asks again. That is meant: the alternative is to deny a batch on a gateway's word |
+| A lost body's note of absence outlasts the body's return | Not so, by reading: the note goes when the body is read, and a body that is sent again has a new name |
+| Each doubt of an upload gets a new deadline | By reading, only the first does, until a later term shows that the upload was not saved. So each further 15 s takes a new term, and no answer is wrong |
+| A 429 counts unsaved uploads as waiting for their proofs | True by reading, for the moment of their save. They do hold places in the backlog, so the refusal is right |
+
+Thirteen more leads were about the ledger on etcd, its guard and its restores. That code is gone, and they were not tried on the one log.
 
 ## Leads that nobody has settled
 
-- With five members, the voter that stands in for a stuck joiner counts as a lost disk, and a paused move may leave six voters.
-- A lost body's note of absence can outlast the body's return, so a second loss gets less than ten minutes.
-- While a first archive is rolled out to five coordinators, `restart.yml` may stop half way, since those with no archive yet are not ready.
-- An archive's folder that was just copied is not synced by Tutti. The manual has the operator run `sync`.
-- With no quota in etcd, nothing enforces `--quota-mib` while no member's size is known.
-- Each doubt of an upload gets a new deadline, so terms that keep ending in doubt may hold that upload without limit.
-- A batch that waits in an old archive, with its body and seed, is not proven again if the backup has pruned its id.
-- A guard deletes an old copy whose outcomes the ledger has since pruned, even if the archive and the second copies have lost them.
-- With no archive, a second `restore` with a later backup and the same last ids adds nothing, though that backup has proofs that show as lost.
-- The manual's Python client dies on a 503 whose `Retry-After` is a date. It and the TypeScript client stop at a gateway's 404.
-- After a change to keys of another chain, `tutti submit` may take a batch that stands for void, and save it again while the old keys are in service.
+None of these can lose data or give a wrong proof.
+
 - Once a queue's last proof is another circuit's, the settler settles none of the earlier payments, even with `--hold-after`.
-- The example sequencer's `sealed.json` names no cluster. After a `rewind` that could not cancel, a `run` against another cluster cancels that cluster's batches of those ids.
-- `tutti payments rebuild` replaces undo records with no `.cut` note, so `prune` may then count batches wrongly.
-- A liar whose two errors cancel in a sum may get an honest worker quarantined. About 150 batches did not show it.
-- After a restore from a backup alone, the 410 for outcomes that went with the archive blames `--keep-outcomes`.
-- A coordinator that is cut off from the members across a restore may hold the workers with its old store's id, if another is dead.
-- After a step back, `55409c0c` ends its term for a queue whose cancelled batch waits again, which may stop the other queues too.
-- `tutti payments rewind` still goes to the genesis if the twin that proved its batches was removed. That was seen once.
-- A gateway that replaces the body of a coordinator's own 404 now stops the settler.
-- A 429 counts unsaved uploads as waiting for their proofs. With a slow archive, the status's 503 says that the archive lacks the latest changes.
-- After a restore that skipped 150,000 ids behind a waiting batch, uploads got 503 for the minute that was watched.
-- A restore with the exact `--last-id` and a whole archive still gives 410 to the cancels of waiting batches.
-- A backup that overlapped a wipe and a restore failed safely. Nobody has shown that none can succeed with parts of two ledgers.
+- A liar whose two errors cancel in the proof may get an honest worker quarantined, since `convict_author_of_wrong_sum` judges a sum by the replies in the proof. About 150 batches did not show it.
+- `tutti payments rewind`, given a queue with no proof, goes to the genesis if the queue that proved its batches was removed. That was seen once. It says so, and `--receipt` takes the state forward again.

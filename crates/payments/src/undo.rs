@@ -177,13 +177,19 @@ impl UndoLog {
         }
         bytes.extend(*blake3::hash(&bytes).as_bytes());
         create_folder(&self.folder)?;
-        // A record that cannot be read is mended by this one.
+        self.note_earlier_cut([before.checkpoint, after])?;
+        replace(&self.path(after), &bytes)
+    }
+
+    /// Call this before a batch's record takes the place of any with the same end.
+    fn note_earlier_cut(&self, [before, after]: [CheckpointWords; 2]) -> Result<(), FileError> {
+        // A record that cannot be read is mended by the new one.
         if let Ok(Some([_, earlier])) = self.checkpoint_before(after)
-            && earlier != before.checkpoint[1]
+            && earlier != before[1]
         {
             replace(&self.path(after).with_added_extension(format!("{}.{CUT}", hex::encode(earlier))), &[])?;
         }
-        replace(&self.path(after), &bytes)
+        Ok(())
     }
 
     /// The first state, if its packer has not got as far as writing the state's file. A rewind then starts from this.
@@ -360,6 +366,9 @@ impl UndoLog {
             _ => Ok(()),
         };
         let keep = |record: PathBuf| {
+            if record.extension().is_none() {
+                checkpoints_in(record.clone())?.map_or(Ok(()), |batch| self.note_earlier_cut(batch))?;
+            }
             let path = self.folder.join(record.file_name().unwrap_or_default());
             tutti_files::rename(&record, &path).map_err(|error| FileError::Write { path, error })
         };

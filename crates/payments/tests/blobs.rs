@@ -46,6 +46,32 @@ fn blobs_rebuild_the_packers_state_however_the_batches_were_padded() {
     assert_eq!(rewind_file(&path, Target::Back(1)).unwrap(), middle);
 }
 
+/// The same payments were packed as one batch, and settled as two. Either cut may be the one that `keep` counts.
+#[test]
+fn a_rebuild_with_another_cut_lets_no_prune_delete_what_is_to_be_kept() {
+    let folder = TempDir::new().unwrap();
+    let path = folder.path().join("state");
+    let mut state = State::<Fr>::for_tests(3, CHAIN_ID_DEFAULT);
+    let (genesis, mut settled) = (state.snapshot(), State::<Fr>::for_tests(3, CHAIN_ID_DEFAULT));
+    state.save(&path, &genesis).unwrap();
+    let payments = state.make_up_payments(1, 2, None);
+    let mut packer = state.packer(PACKING);
+    let mut files = Vec::new();
+    for (number, payment) in payments.into_iter().enumerate() {
+        packer.push(payment).unwrap();
+        let (mut alone, file) = (settled.packer(PACKING), folder.path().join(format!("{number}.blobs")));
+        alone.push(payment).unwrap();
+        alone.seal().blobs.unwrap().save(&file).unwrap();
+        files.push(file);
+    }
+    packer.seal();
+    let (log, end) = (UndoLog::of(&path), state.checkpoint_words());
+    log.record(&genesis, &state).unwrap();
+
+    rebuild_files(&path, None, &files, Some(end)).unwrap();
+    assert_eq!([1, 0].map(|keep| log.prune(end, keep).unwrap()), [0, 2]);
+}
+
 #[test]
 fn a_rebuild_that_meets_bad_blobs_leaves_the_state_alone() {
     let folder = TempDir::new().unwrap();

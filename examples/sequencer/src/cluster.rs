@@ -4,7 +4,7 @@ use std::path::{PathBuf, absolute};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use tutti_client::Client;
+use tutti_client::{Client, Error};
 
 #[derive(Clone, clap::Args, Serialize, Deserialize)]
 pub struct Cluster {
@@ -20,12 +20,36 @@ pub struct Cluster {
     /// The authority to trust for https URLs [default: the system's]
     #[arg(long, value_name = "FILE")]
     ca: Option<PathBuf>,
+    /// The id of its ledger, once that is known. URLs can change, and can come to lead to another cluster.
+    #[arg(skip)]
+    #[serde(default)]
+    ledger: Option<String>,
 }
 
 impl Cluster {
     /// The same, for a command that is run in another folder.
     pub fn with_absolute_paths(self) -> Result<Cluster> {
         Ok(Cluster { token_file: absolute(&self.token_file)?, ca: self.ca.as_ref().map(absolute).transpose()?, ..self })
+    }
+
+    /// The same, with the id of the ledger that its URLs lead to now.
+    pub async fn identified(self) -> Result<Cluster> {
+        match self.client()?.status().await {
+            Ok(status) => Ok(Cluster { ledger: Some(status.ledger_id), ..self }),
+            // There is no such queue, so there is no batch to mistake either.
+            Err(Error::Rejected { .. }) => Ok(self),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Whether both name one queue, as far as is known.
+    pub fn is_same_queue(&self, other: &Cluster) -> bool {
+        self.queue == other.queue && self.ledger.as_ref().zip(other.ledger.as_ref()).is_none_or(|(a, b)| a == b)
+    }
+
+    /// A client that no other ledger answers.
+    pub fn pinned_client(&self) -> Result<Client> {
+        Ok(self.client()?.with_ledger(self.ledger.as_ref().and_then(|id| id.parse().ok())))
     }
 
     pub fn client(&self) -> Result<Client> {

@@ -129,7 +129,8 @@ async fn execute<F: PaymentField>(folder: Folder, command: Command) -> Result<()
             let packing = Packing { unchecked: false, per_slice: payments_per_slice, capacity, blobs, cut };
             let keys = PinnedKeys::read(&key)?;
             let cluster = cluster.with_absolute_paths()?;
-            Sequencer::<F>::open(folder)?.run(&cluster, &keys, packing, until.unwrap_or(u64::MAX)).await
+            let sequencer = Sequencer::<F>::open(folder)?;
+            sequencer.run(&cluster.identified().await?, &keys, packing, until.unwrap_or(u64::MAX)).await
         }
         Command::Rewind { block, chain_end, queue } => {
             Sequencer::<F>::open(folder)?.rewind(block, chain_end, &queue).await

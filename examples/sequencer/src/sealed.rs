@@ -32,7 +32,7 @@ struct Sealed {
 
 impl Sealed {
     fn is(&self, cluster: &Cluster, batch_id: u64) -> bool {
-        (&self.cluster.queue, self.batch_id) == (&cluster.queue, batch_id)
+        self.cluster.is_same_queue(cluster) && self.batch_id == batch_id
     }
 }
 
@@ -51,7 +51,7 @@ impl SealedBatches {
     }
 
     pub fn remove(&self, cluster: &Cluster, is_meant: impl Fn(u64) -> bool) -> Result<()> {
-        self.change(|list| list.retain(|sealed| sealed.cluster.queue != cluster.queue || !is_meant(sealed.batch_id)))
+        self.change(|list| list.retain(|sealed| !sealed.cluster.is_same_queue(cluster) || !is_meant(sealed.batch_id)))
     }
 
     pub fn abandon_all(&self) -> Result<()> {
@@ -62,8 +62,9 @@ impl SealedBatches {
     pub async fn cancel_where_sent<F: PaymentField>(&self, state: &mut State<F>) -> Result<()> {
         let mut outcome = Ok(());
         for sealed in self.abandoned()? {
-            let attempt =
-                async { self.stop(&sealed, &sealed.cluster.client()?.with_patience(REWIND_PATIENCE), state).await };
+            let attempt = async {
+                self.stop(&sealed, &sealed.cluster.pinned_client()?.with_patience(REWIND_PATIENCE), state).await
+            };
             outcome = outcome.and(attempt.await.with_context(|| format!("cannot cancel batch {}", sealed.batch_id)));
         }
         outcome
@@ -76,7 +77,7 @@ impl SealedBatches {
         client: &Client,
         state: &mut State<F>,
     ) -> Result<()> {
-        for sealed in self.abandoned()?.filter(|sealed| sealed.cluster.queue == cluster.queue) {
+        for sealed in self.abandoned()?.filter(|sealed| sealed.cluster.is_same_queue(cluster)) {
             self.stop(&sealed, client, state)
                 .await
                 .with_context(|| format!("cannot cancel batch {}", sealed.batch_id))?;

@@ -118,7 +118,12 @@ fn main() -> ExitCode {
         reorgs::a_rewind_warns_of_a_proof_whose_receipt_was_not_kept();
         Ok(())
     });
+    let elsewhere = Trial::test("a_run_against_another_cluster_cancels_none_of_its_batches", || {
+        reorgs::a_run_against_another_cluster_cancels_none_of_its_batches();
+        Ok(())
+    });
     let trials = vec![
+        elsewhere,
         unkept,
         saved_late,
         old_folder,

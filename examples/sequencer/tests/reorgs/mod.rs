@@ -43,6 +43,23 @@ pub fn the_next_run_cancels_what_a_rewind_could_not() {
     assert!(String::from_utf8_lossy(&rewound.stderr).contains("may still be proven"));
 }
 
+pub fn a_run_against_another_cluster_cancels_none_of_its_batches() {
+    let [ours, theirs] = [(); 2].map(|()| with_two_blocks_in_flight());
+    let [token, away] = ["token", "token-away"].map(|name| ours.dir.path().join(name));
+    fs::rename(&token, &away).unwrap();
+    succeeds(ours.sequencer("rewind 1"));
+    fs::rename(away, token).unwrap();
+
+    let (url, token) = (theirs.description["urls"][0].as_str().unwrap(), theirs.dir.path().join("token"));
+    succeeds(ours.sequencer(&format!("run --url {url} --token-file {} --key {KEY} --until 1", token.display())));
+    succeeds(ours.run_until(1, KEY));
+    for (rollup, proven) in [(theirs, &[1, 2, 3][..]), (ours, &[1])] {
+        rollup.signal_workers(Signal::CONT);
+        eventually("the blocks have outcomes", || rollup.status()["last_published"] == 3);
+        assert_eq!(published_ids(&rollup), proven);
+    }
+}
+
 /// The sealed batch is played by one that this test submits late, to an idle queue.
 pub fn a_rewind_stops_a_batch_however_late_it_comes() {
     let rollup = with_two_blocks_in_flight();
