@@ -193,7 +193,7 @@ async fn the_child_of_a_failed_batch_is_saved_while_a_coordinator_is_silent() {
 
 #[tokio::test]
 async fn a_skip_is_saved_beside_a_coordinator_that_was_stopped_and_an_upload_that_is_filling() {
-    let (mut cluster, batches) = start_chain().await;
+    let (cluster, batches) = start_chain().await;
     let (leader, standby) = roles(&cluster).await;
     cluster.end(&standby, Signal::TERM).await;
     let _filling = Upload::begin(&cluster, &leader, &batches[0]).await;
