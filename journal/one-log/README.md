@@ -71,7 +71,7 @@ None of these changes a modelled rule.
 | A backup ends at an attested entry | It names that entry in `backup-end` | The entry that attests it may itself be unconfirmed, and so is not copied. Without the name a restore would drop the backup's last change |
 | A restore keeps the longest whole chain | It drops a last entry that nothing attests and that most mirrors lack, and skips that entry's ids | Such an entry may be a fork's loser, whose id a client knows as another batch's |
 | `--waiting` is needed if a `Cancel` may be unreadable | It is needed whenever a batch waits | No copy can show that the lost entries held no `Cancel` |
-| A backup ends at an attested entry | Or at one that the archive and most mirrors hold | That is what confirmed means. A cluster that was killed within 100 ms of a `Publish` could otherwise not be backed up: the attested state still waited for a body that was gone |
+| A backup ends at an attested entry | Or at one that most mirrors hold, and so does `init --new-archive` | That is what confirmed means. A new archive otherwise lacked a killed cluster's last batch, while `status` succeeded. A cluster that was killed within 100 ms of a `Publish` could otherwise not be backed up: the attested state still waited for a body that was gone |
 | A restore keeps, or brings back, idempotency keys | A key is free while its id shows as lost | Its client is told to send the batch again, and got 202 with the lost id |
 | A mirror that is short of room drops old `.entries` | It drops nothing, and its disk refuses bodies in the end | The archive then had the only copy, so its loss alone lost outcomes, against the fault model |
 | The leader appends `Found` when it sees an abandoned proof | Until a batch has been saved after a restore, a term searches before it serves, and no fresh view is given without such a term | A client that retried through the outage got a second id, in the moment before its proof came back |

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, try_join};
 use tokio::time::{Instant, timeout_at};
+use tutti_records::Edit;
 use tutti_store::Store;
 
 use crate::calls::MirrorLink;
@@ -146,6 +147,28 @@ impl Survey {
             log.confirm(mark, &self.sources, &entries).await?;
         }
         Ok(())
+    }
+
+    /// A leader that was killed has left its last entry unattested, but most mirrors show that the entry was confirmed.
+    pub async fn learn_from_mirrors(&self, log: &Log) -> Result<()> {
+        let (entries, known) = (self.entries(), log.chain());
+        for entry in
+            entries.iter().rev().take_while(|it| known.as_ref().is_none_or(|known| it.position() > known.position()))
+        {
+            let holders = self.mirrors.iter().filter(|(_, shown)| shown.has(entry.mark)).map(|(&number, _)| number);
+            if let Ok(chain) = self.sources.trace(entry.mark, known.as_slice(), &entries).await
+                && chain.tip.needs.is_met_by(holders.collect())
+            {
+                return log.take(chain, &self.sources).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// The last entry in any copy that changes what clients are told, whether or not it is confirmed.
+    pub fn last_change(&self) -> Option<Mark> {
+        let is_change = |edit: &Edit| !matches!(edit, Edit::Note | Edit::Drop { .. } | Edit::Term { .. });
+        self.entries().iter().rfind(|entry| entry.edits().iter().any(is_change)).map(|entry| entry.mark)
     }
 
     /// Learns as [`Survey::learn`] does, and sorts out the entries that follow. A hole is a loss only if enough copies answered.

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use tutti_records::Edit;
 use tutti_store::Store;
 
 use super::reach::{attested, identify, label};
@@ -111,9 +110,7 @@ async fn copy(copying: &Copying<'_>, check: Check, end: Option<Mark>) -> Result<
 /// The attested chain, once it has every change that the copies showed at first, or once nobody seems to attest those.
 async fn settled_end(copies: &Copies, log: &Log) -> Result<(Survey, Arc<Chain>)> {
     let (mut survey, mut chain) = attested(copies, log).await?;
-    let is_change = |edit: &Edit| !matches!(edit, Edit::Note | Edit::Drop { .. } | Edit::Term { .. });
-    let changed =
-        survey.entries().into_iter().rfind(|entry| entry.edits().iter().any(is_change)).map(|it| it.position());
+    let changed = survey.last_change().map(|mark| mark.position);
     for _ in 0..LOOKS_MAX {
         if Some(chain.position()) >= changed {
             break;

@@ -57,12 +57,7 @@ pub async fn for_writing(copies: &Copies) -> Result<Copies> {
 pub async fn attested(copies: &Copies, log: &Log) -> Result<(Survey, Arc<Chain>)> {
     let survey = Survey::read(copies, log, Grace::AMPLE).await;
     survey.learn(log, &[]).await?;
-    // A leader that was killed has left its last entry unattested, but most mirrors show that the entry was confirmed.
-    let findings = survey.findings(log, &[]).await;
-    let mut seen = findings.iter().flat_map(|findings| &findings.seen);
-    if let Some(last) = seen.rfind(|seen| seen.is_archived && seen.chain.tip.needs.is_met_by(seen.holders)) {
-        log.take(last.chain.clone(), &survey.sources).await?;
-    }
+    survey.learn_from_mirrors(log).await?;
     let nothing =
         || survey.archive.as_ref().err().cloned().unwrap_or(Error::Unavailable("no copy attests an entry".into()));
     let chain = log.chain().filter(|chain| chain.position().era >= survey.restored()).ok_or_else(nothing)?;

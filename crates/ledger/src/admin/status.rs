@@ -1,8 +1,10 @@
 //! How each copy stands.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::future::join_all;
+use tokio::time::sleep;
 use tutti_records::BatchId;
 use tutti_store::{BODIES, Store};
 
@@ -19,6 +21,9 @@ use crate::object::is_taken;
 use crate::survey::{Grace, Shown, Survey};
 use crate::view::View;
 use crate::waiting::{PATIENCE, within};
+
+/// How long an entry that some copy has may take to reach the others.
+const APPEND_PATIENCE: Duration = Duration::from_millis(500);
 
 /// The ledger and its copies.
 #[derive(Debug)]
@@ -70,7 +75,15 @@ pub async fn status(copies: &Copies) -> Result<Status> {
         _ => None,
     };
 
-    let chain = log.chain();
+    // Each copy must have the last change that any has, since that may be confirmed. One that is under way gets a moment.
+    let mut chain = log.chain();
+    if let Some(last) =
+        survey.last_change().filter(|last| chain.as_ref().is_some_and(|it| it.position() < last.position))
+    {
+        chain = survey.sources.trace(last, chain.as_slice(), &survey.entries()).await.ok().or(chain);
+        sleep(APPEND_PATIENCE).await;
+    }
+    let problem = problem.or(survey.learn_from_mirrors(&log).await.err());
     let heads = copies.roll_call().await;
     let mirrors = copies.mirrors.iter().map(|link| {
         let shown = survey.mirrors.get(&link.number).ok_or_else(|| survey.silent[&link.number].clone());
@@ -98,7 +111,7 @@ pub async fn status(copies: &Copies) -> Result<Status> {
         }
     });
     let copies = join_all(statuses).await;
-    let view = chain.map(|chain| View::offline(chain, survey.sources.clone(), None));
+    let view = log.chain().map(|chain| View::offline(chain, survey.sources.clone(), None));
     Ok(Status { view, copies, problem: problem.map(|error| error.to_string()) })
 }
 

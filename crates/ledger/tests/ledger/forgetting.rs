@@ -208,3 +208,28 @@ async fn a_mark_halts_a_new_ledger_unless_that_skips_the_ids_of_the_lost_one() {
     add_queue(&term, QUEUE).await;
     assert_eq!(save(&term, "next").await, Ok(Accepted::New(3)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_new_archive_gets_the_last_change_of_a_cluster_that_was_killed() {
+    let (rig, term) = Rig::led(1).await;
+    save(&term, "waits").await.unwrap();
+    rig.put_back(&[Snapshot::new()]);
+    admin::new_archive(&rig.stopped_copies().await).await.unwrap();
+    rig.hosts[0].disk.objects.replace(Snapshot::new());
+    rig.start_all();
+    assert_eq!(rig.lead(0).await.view().body(QUEUE, 1).await, Ok(("waits".into(), SEED)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_status_fails_while_either_group_lacks_a_last_change_that_nothing_attests() {
+    let (rig, term) = Rig::led(1).await;
+    rig.whole().await;
+    let old = rig.snapshots();
+    term.submit(Request::Revoke("worker".into())).await.unwrap();
+    let new = rig.snapshots();
+    for (copies, lacking) in [([&old[0], &new[1]], [true, false]), ([&new[0], &old[1]], [false, true])] {
+        rig.put_back(&copies.map(Clone::clone));
+        let status = admin::status(&rig.stopped_copies().await).await.unwrap();
+        assert_eq!(Vec::from_iter(status.copies.iter().map(|copy| copy.problem.is_some())), lacking);
+    }
+}
