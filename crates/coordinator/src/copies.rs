@@ -50,7 +50,10 @@ pub(crate) fn open_ledger(options: &Options, tls: &Tls) -> anyhow::Result<Ledger
     let others = (0..).zip(&options.coordinators).filter(|&(other, _)| other != number);
     let others = others.map(|(other, address)| (other, remote(address))).collect();
     let (mark, mark_name) = options.mark_file.as_deref().map(open_mark).transpose()?.unzip();
+    let earlier_ids = tutti_import::marked_ids(data_dir, options.mark_file.as_deref())
+        .context("cannot read an earlier version's mark; if its ledger has been imported, delete that file")?;
     let options = tutti_ledger::Options {
+        earlier_ids,
         number,
         name: options.name(),
         address: options.advertised(),
@@ -61,6 +64,23 @@ pub(crate) fn open_ledger(options: &Options, tls: &Tls) -> anyhow::Result<Ledger
         ..Default::default()
     };
     Ok(Ledger::open(archive, Arc::new(Folder::new(data_dir)), others, options))
+}
+
+/// How to import the earlier version's ledger of which this coordinator's folder shows a trace, if it does.
+pub(crate) fn import_advice(options: &Options) -> Option<String> {
+    let archive = options.archive.as_ref().map(|place| format!("--archive {place}"));
+    let mut flags = vec![archive.unwrap_or_else(|| format!("--members {}", options.ledger.join(",")))];
+    flags.extend(
+        (!options.coordinators.is_empty()).then(|| format!("--coordinators {}", options.coordinators.join(","))),
+    );
+    flags.push(format!("--credentials {} --data-dir {}", options.credentials.display(), options.data_dir.display()));
+    tutti_import::has_old_data(&options.data_dir).then(|| {
+        format!(
+            "this --data-dir is an earlier version's. If its ledger has not been imported yet, run `tutti ledger init {}`, \
+             with each other copy of that ledger as --from",
+            flags.join(" ")
+        )
+    })
 }
 
 /// Fails if the archive would be lost together with a mirror.

@@ -60,6 +60,7 @@ fn spawn<F: Future<Output = ()> + Send + 'static>(node: &Arc<Node>, watch: fn(Ar
 /// Tells the other coordinators of this one, hears of the leader, and logs why the ledger does not work.
 async fn watch_health(node: Arc<Node>) {
     let (mut logged, mut troubled_for) = (None, Duration::ZERO);
+    let import_advice = crate::copies::import_advice(&node.options);
     loop {
         let health = node.ledger.health();
         node.contact.note(&health);
@@ -74,7 +75,10 @@ async fn watch_health(node: Arc<Node>) {
         troubled_for = if trouble.is_some() { troubled_for + HEALTH_PERIOD } else { Duration::ZERO };
         match &trouble {
             Some(why) if troubled_for >= SILENCE_MAX / 3 && trouble != logged => {
-                error!("{why}");
+                match import_advice.as_ref().filter(|_| health.ledger.is_none()) {
+                    Some(advice) => error!("{why}. But {advice}"),
+                    None => error!("{why}"),
+                }
                 (logged, troubled_for) = (trouble, Duration::ZERO);
             }
             None if logged.take().is_some() => info!("the ledger works again"),

@@ -16,7 +16,8 @@
 //! - Histories are never joined. If any copy or high-water mark shows something that the latest copy lacks, the import
 //!   refuses, and names the cure.
 //!
-//! This is the only crate that knows the old formats. It reads files on the calling thread, so it is for commands.
+//! This is the only crate that knows the old formats. It reads files on the calling thread, so it is for commands, and for
+//! a coordinator's start.
 
 mod archive;
 mod backup;
@@ -37,6 +38,6 @@ mod summary;
 
 pub use choose::Restoring;
 pub use error::{Error, Flaw, Result};
-pub use places::{Open, Places, is_old};
+pub use places::{Open, Places, has_old_data, is_old, marked_ids};
 pub use source::{Source, find};
 pub use summary::{QueueSummary, Summary};

@@ -6,7 +6,7 @@ use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tutti_records::Digest;
+use tutti_records::{Digest, LastIds};
 use tutti_store::{Folder, PlaceError, Store};
 
 use crate::archive::{self, Shelf};
@@ -175,6 +175,20 @@ fn look_at_file(path: &Path) -> Result<Option<Find>, Flaw> {
     } else {
         read_mark(path).is_ok().then(|| Find::Mark(path.into()))
     })
+}
+
+/// The last ids in an earlier program's marks: that in a coordinator's data folder, and its `--mark-file`. The latter may
+/// hold a new mark instead. A ledger that lacks these ids would give them out again.
+pub fn marked_ids(data_dir: &Path, mark_file: Option<&Path>) -> Result<LastIds> {
+    let own = Some(data_dir.join(MARK_FILE)).filter(|own| own.exists() && Some(&**own) != mark_file);
+    let own = own.map(|own| read_mark(&own).at(&own.display().to_string())).transpose()?;
+    let marks = Vec::from_iter(own.into_iter().chain(mark_file.and_then(|file| read_mark(file).ok())));
+    Ok(marks.iter().flat_map(|mark| mark.last_ids.iter()).collect())
+}
+
+/// Whether an earlier program has left a ledger or a mark in a coordinator's data folder.
+pub fn has_old_data(data_dir: &Path) -> bool {
+    ["ledger.redb", MARK_FILE].iter().any(|name| data_dir.join(name).exists())
 }
 
 fn read_mark(path: &Path) -> Result<Mark, Flaw> {

@@ -1,14 +1,18 @@
 //! `tutti ledger status`.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tutti_ledger::{View, admin};
 use tutti_records::BatchId;
+use tutti_store::Fault;
 
 use crate::ledger::{self, Site};
 use crate::words::counted;
+
+const READ_TIME_MAX: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -101,6 +105,10 @@ impl Report {
             copies: vec![],
             problem: Some(error.to_string()),
         });
+        let of_old_ledger = match status.view.as_ref().and_then(|view| view.state().old_slot()) {
+            Some(slot) => old_ledger_problem(site, slot).await?,
+            None => None,
+        };
         let copies = status.copies.into_iter().map(|copy| Copy {
             name: copy.name,
             mirror: copy.mirror,
@@ -111,7 +119,7 @@ impl Report {
             Report { log: status.view.as_ref().map(Log::of), copies: copies.collect(), members, problems: vec![] };
         let of_copies = report.copies.iter().filter_map(|it| Some(format!("{}: {}", it.name, it.problem.as_ref()?)));
         let of_members = report.members.iter().flat_map(tutti_members::Status::problems);
-        report.problems = status.problem.into_iter().chain(of_copies).chain(of_members).collect();
+        report.problems = status.problem.into_iter().chain(of_old_ledger).chain(of_copies).chain(of_members).collect();
         Ok(report)
     }
 
@@ -143,6 +151,19 @@ impl Report {
             _ => "Every copy works, so any one coordinator may be stopped.",
         }
     }
+}
+
+/// `slot` is what the imported ledger would have written next. Coordinators halt while it exists.
+async fn old_ledger_problem(site: &Site, slot: &str) -> Result<Option<String>> {
+    Ok(match tokio::time::timeout(READ_TIME_MAX, site.archive()?.get(slot)).await {
+        Ok(Ok(None)) => None,
+        Ok(Ok(Some(_)) | Err(Fault::Damaged)) => Some(format!(
+            "an earlier version of Tutti has written {slot} in the archive since the import, so the ledger is halted. Stop \
+             that cluster. If this ledger has saved nothing yet, delete `chain` in the archive and in each --data-dir, and \
+             import again"
+        )),
+        Ok(Err(_)) | Err(_) => Some("the archive cannot tell whether the imported ledger has gone on".into()),
+    })
 }
 
 impl Log {

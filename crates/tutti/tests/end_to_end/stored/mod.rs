@@ -12,6 +12,7 @@ mod answers;
 mod before_queues;
 mod circom;
 mod left_over;
+mod mistakes;
 
 use std::path::Path;
 use std::process::Command;
