@@ -47,7 +47,9 @@ async fn an_init_that_was_shown_no_old_data_gives_out_no_id_and_the_advice_impor
             fs::remove_dir_all(dir.path().join(copy).join("chain")).unwrap();
         }
         assert!(run(&advice).contains("default: last id"));
-        Cluster::start_in(dir, "").await.proof(1).await;
+        let cluster = Cluster::start_in(dir, "").await;
+        assert!(cluster.client.batch(1).await.unwrap().into_receipt().is_some());
+        assert_eq!(cluster.client.status().await.unwrap().last_accepted, 5);
     }
 }
 
