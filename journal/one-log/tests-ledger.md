@@ -14,7 +14,7 @@ Each row is a file of `7d0ced82`. The new tests are in `crates/ledger/tests/ledg
 | `late_backups` | A late backup undoes settings or keys; a cancelled batch is proven | `restores::a_late_backup_brings_back…`, `…beyond_a_hole…`, `backups::a_backup_that_follows…`, `damage::an_entry_that_is_ruined_in_every_copy…` | Joining sets of keys |
 | `limits` | Both groups go back; a record is lost everywhere | `forgetting::both_groups_go_back…`, `…a_hole_in_every_copy…`, `packs::a_key_whose_entry_cannot_be_read…` | |
 | `losses` | Old or empty disks; resumed leaders; crashes between writes | `forgetting::mirrors_that_are_emptied…`, `…a_mirror_that_is_emptied_under…`, `elections::a_deposed_leader_neither…`, `packs::a_leader_that_stalls…`, the simulation | A ledger from before its archive |
-| `lost_bodies` | A body that no copy has | `bodies::a_body_is_whole_if_each_chunk…`; `crates/records` for the `Body` edit; **no test has the ten minutes,** which were only tried once on real processes ([the checks](checks.md)) | A lone coordinator's separate files |
+| `lost_bodies` | A body that no copy has | `bodies::a_body_is_whole_if_each_chunk…`; `crates/records` for the `Body` edit; the coordinator's `lost_bodies` counts the ten minutes; **no test has the cancel that follows,** which was only tried once on real processes ([the checks](checks.md)) | A lone coordinator's separate files |
 | `lost_records` | A lost idempotency key gets a second id | `packs::a_key_whose_entry_cannot_be_read…`, `…no_damage_to_the_caches_file…` | Audits of a store; packs of keys |
 | `names` | A misnamed entry; an epoch that falls | `damage::any_ruined_or_missing_object…` (an entry names its own slot, and a misnamed one is missing in one slot and damaged in another), `elections::the_epoch_never_falls…` | Epochs outside the log |
 | `objects` | The rules of a store | The suite in `crates/testing`, on every store | |

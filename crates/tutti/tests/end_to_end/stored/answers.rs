@@ -48,6 +48,15 @@ fn exchanges(cluster: &Cluster, name: &str) -> Vec<Exchange> {
     serde_json::from_slice(&file(cluster, name)).unwrap()
 }
 
+/// The earlier program answered the repeat of a lost batch with its lost id, under which no proof will come.
+fn repeats_a_lost_batch(exchange: &Exchange, all: &[Exchange]) -> bool {
+    let batch = match exchange.method.as_str() {
+        "POST" => format!("{}/{}", exchange.path, exchange.body["batch_id"]),
+        _ => exchange.path.clone(),
+    };
+    exchange.status == 202 && all.iter().any(|read| read.path == batch && read.body["lost"] == true)
+}
+
 async fn assert_answers_as_before(cluster: &Cluster) {
     let coordinators = cluster.names("coordinator");
     for later in exchanges(cluster, "later.json") {
@@ -56,7 +65,9 @@ async fn assert_answers_as_before(cluster: &Cluster) {
             assert_eq!(found[field], later.body[field], "{field} of {}", later.path);
         }
     }
-    for (earlier, coordinator) in exchanges(cluster, "answers.json").iter().zip(coordinators.iter().cycle()) {
+    let all = exchanges(cluster, "answers.json");
+    let unchanged = all.iter().filter(|exchange| !repeats_a_lost_batch(exchange, &all));
+    for (earlier, coordinator) in unchanged.zip(coordinators.iter().cycle()) {
         let (status, found) = ask(cluster, coordinator, earlier).await;
         assert_eq!(status, earlier.status, "{earlier:?} gets {found}");
         let lasting = |queue: &Value| LASTING_FIELDS.map(|field| queue[field].clone());
@@ -137,8 +148,15 @@ async fn a_replicated_ledger_with_an_archive_answers_as_before_from_members() {
 }
 
 #[tokio::test]
-async fn a_restored_ledger_answers_as_before() {
-    assert_opens_whole("restored", "").await;
+async fn a_restored_ledger_answers_as_before_but_saves_a_lost_batch_again() {
+    let cluster = assert_opens_whole("restored", "").await;
+    let next = cluster.client.clone().for_queue("inkwell").status().await.unwrap().last_accepted + 1;
+    let all = exchanges(&cluster, "answers.json");
+    let repeats = Vec::from_iter(all.iter().filter(|exchange| repeats_a_lost_batch(exchange, &all)));
+    let [by_key, by_id] = repeats[..] else { panic!("{repeats:?}") };
+    assert_eq!(ask(&cluster, "coordinator-0", by_id).await.0, 410);
+    let (status, saved) = ask(&cluster, "coordinator-0", by_key).await;
+    assert_eq!((status, saved["batch_id"].as_u64()), (202, Some(next)));
 }
 
 /// These are the steps of docs/upgrading.md.
