@@ -6,7 +6,7 @@ only one of the two groups forgets. The price is that most coordinators must run
 and that a restore no longer brings back settings or waiting batches from beyond a hole.
 
 [The rules](models/chosen/SPEC.md) are numbered as below. Beside this page are the decisions on [the records](records.md), [the stores](stores.md),
-[the members](members.md), [the import](import.md), [the simulation](simulation.md), [the cost](cost.md) and [the deployment](deployment.md). The
+[the members](members.md), [the import](import.md), [the simulation](simulation.md), [the coordinator](coordinator.md), [the cluster's simulator](simulator.md), [the harness](harness.md), [the checks](checks.md), [the cost](cost.md) and [the deployment](deployment.md). The
 files `tests-*.md` say where each test of the replaced ledger went.
 
 ## The problem
