@@ -82,7 +82,16 @@ Only writes lose their answers, or have a death after them. A repair meets damag
 
 ## The long run
 
-Seeds 100,000 to 104,999 passed.
+**The aim of 200,000 new seeds was missed: 16,000 were run,** from 300,000, at commit `956b1a57`. A run takes about 0.14 s of a busy machine's core, so 200,000 take eight hours
+of one core. The profile is flat: no function has 5%.
+
+Those runs confirmed 433,070 batches, 90,299 terms, 12,949 repairs, 7,890 restores, 20,689 `Found` and 5,315 `Mirrors`. One failed, by the referee's mistake: seed 315787
+wanted the slots freed of a pack that a restore had left not yet due. It passes since that was put right.
+
+Seeds alone are a weak net for narrow races. The first 100 catch 16 of the 35 mutants, and none of those that drop a check of the boundary. So the scripts carry that proof.
+
+One gap is known, by reading. A copy that has a pack's index is not given the slots that the pack covers, even if the pack is not yet due. Until it is due, nothing mends that
+copy's `.entries`.
 
 ## Options that lost
 

@@ -75,7 +75,7 @@ fn lack_of_entries(objects: &Objects, head: &Told, pack_entries: u64) -> Result<
                 format!("lacks the pack {first}")
             })?;
             let is_freed = marks.iter().all(|mark| !objects.contains_key(&stored::slot_name(mark.position)));
-            require(is_freed, || format!("has not freed the slots of the pack {first}"))?;
+            require(is_freed || following < pack_entries, || format!("has not freed the slots of the pack {first}"))?;
             last_pack = Some((first, part("state")));
             continue;
         }
