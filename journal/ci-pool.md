@@ -21,7 +21,8 @@ These were judged by reading, and by the scheduler's weights. Only the chosen on
 | Each timed step pinned to cores of its own | Its bursts could not use a neighbour's idle cores, and the program would see another machine than users have |
 | **Steps that compute are moved off as many cores as the timed steps have declared** | Chosen. Timed steps run anywhere. The cost is that a reserved core which idles does no work |
 
-Builds run at a niceness of 10, and tests that compute at 15. While a build runs, timed steps may reserve half of the cores, so that the
+Builds run at a niceness of 5, and tests that compute at 15. With builds at 10, the first run's tests were still being built after 16 minutes,
+beside six simulations. That machine had other work too, so the gain of the change is not measured. While a build runs, timed steps may reserve half of the cores, so that the
 longest chain, from the tests' build to the end-to-end tests, keeps moving. The end-to-end tests are dealt into five parts and one for the slow ones,
 since one step of 32 cores would have to wait for an empty machine. A test program begins as soon as it and its crate's programs are linked.
 

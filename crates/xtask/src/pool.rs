@@ -115,8 +115,8 @@ pub fn run(sh: &Shell, jobs: Vec<Job>, steps: &Steps) -> Result<()> {
 fn take_share(kind: Kind, unreserved: &CpuSet) -> Result<()> {
     let niceness = match kind {
         Kind::Timed => return Ok(()),
-        Kind::Build => 10,
-        Kind::Computing => 15, // A third of a build's share, so that a long test on one thread still gets on.
+        Kind::Build => 5,
+        Kind::Computing => 15, // A ninth of a build's share for each thread, of which a test may have many.
     };
     rustix::process::nice(niceness)?;
     Ok(sched_setaffinity(None, unreserved)?)
