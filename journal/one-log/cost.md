@@ -34,6 +34,16 @@ That was not traced, and nor was the time of a whole upload, in which the coordi
 
 **One turn was slower:** the last two large figures of the new program's third turn, with three coordinators on the bucket. The machine waited for its host's processors
 in that turn, twelve times as long as in that program's next worst. That is the likely cause, but the wait is known only for the turn as a whole.
+So the bucket's cases ran again, on a later build and a fresh machine, which waited under 1 s in each turn. The new program was quicker in all 18 medians of saves. In milliseconds, with the worst last:
+
+| | Coordinators | `7d0ced82` | The one log |
+|---|---|---|---|
+| Small | 1 | 226, 227, 227; 261 | 97, 99, 100; 101 |
+| | 3 | 262, 270, 262; 296 | 99, 98, 99; 104 |
+| Large and streamed | 1 | 171, 178, 173; 185 | 108, 105, 104; 112 |
+| | 3 | 180, 188, 183; 198 | 114, 106, 109; 115 |
+| Large and whole | 1 | 569, 616, 607; 622 | 414, 414, 397; 460 |
+| | 3 | 699, 683, 662; 760 | 482, 458, 442; 535 |
 
 ## A fresh check takes one round trip more
 
@@ -57,16 +67,16 @@ scatters its idempotency keys over pages that it must copy whole. None of these 
 
 ## The size
 
-**The aim of 11,000 lines is missed: there are 15,954.** That is 56% of the replaced `ledger` and `guard`, and etcd has gone too. These are the files under each crate's `src/`.
+**The aim of 11,000 lines is missed: there are 15,997.** That is 56% of the replaced `ledger` and `guard`, and etcd has gone too. These are the files under each crate's `src/`.
 
 | Crate | Aim | All lines | Without blanks and comments |
 |---|---|---|---|
 | `records` | 1,700 | 2,103 | 1,470 |
 | `store` | 900 | 1,062 | 788 |
-| `ledger` | 4,300 | 7,782 | 6,301 |
+| `ledger` | 4,300 | 7,810 | 6,323 |
 | `members` | 2,100 | 2,610 | 2,056 |
-| `import` | 1,800 | 2,397 | 1,903 |
-| All five | 11,000 | 15,954 | 12,518 |
+| `import` | 1,800 | 2,412 | 1,912 |
+| All five | 11,000 | 15,997 | 12,549 |
 | The replaced `ledger` and `guard` | | 28,647 | 22,187 |
 
 Most of the excess is in `ledger`. Even without blanks and comments, the five crates are over the aim.
