@@ -54,20 +54,21 @@ The first two builds were working copies. Every run went past 512 entries. The j
 | 13 | Misleading | Beside busy clients, three restores of four were refused for all of 30 s | The docs now say to stop the clients |
 | 14 | Misleading | `ledger status` succeeded while no copy had a waiting body | Fixed, `fd39b4b3` |
 | 15 | Misleading | Of two backups to one place, the slower was told to restore, in 1 of 12 tries | Not seen in 13 tries on `fd39b4b3` |
-| 16 | Misleading | A killed `fork` could not be run again. The largest `--last-id` printed a next id of 0 | Changed, and not run again |
-| 17 | Docs | Nothing is published on a disk with no byte free. A data folder that is deleted whole must be made again | Told to the authors for the docs |
+| 16 | Misleading | A killed `fork` could not be run again. The largest `--last-id` printed a next id of 0 | The fork is fixed, `fd39b4b3`. The id is refused, which was read and not run |
+| 17 | Docs | Nothing is published on a disk with no byte free. A data folder that is deleted whole must be made again | The docs were changed |
 
 Two more come only from reading. `ledger status` trusts a pack's name, so it succeeds while a copy's pack is damaged; only `status --from` reads it.
 And a plain `init` over a killed `fork` may take the live ledger's id.
 
 ## What held under aimed faults
 
-- A restore from an early backup, then a late backup across several packs, then mirrors from before the restore: 1,020 outcomes and keys were right.
-- A fork with packs that was then used, repaired, backed up and restored.
+- A restore from an early backup, then a late backup across several packs, then mirrors from before the restore, then a second restore:
+  1,045 outcomes and keys were right on `fd39b4b3`.
+- A fork with packs that was then used, repaired, backed up and restored, also on `fd39b4b3`.
 - `backup`, `restore` and `init --new-archive`, killed at ten points in all. The last two finished when run again, and each cut backup could be restored.
 - Commands with a swapped or short list, a backup as the archive, or a mistyped folder; two restores at once; `restore --lost` beside live mirrors.
 - One coordinator to three, and back to one with `--lost`; a member's new address.
-- An older `cache.redb` copied over the open one. Five versions gave no key a second id.
+- An older `cache.redb` copied over the open one. Six versions gave no key a second id.
 - A body that no copy had: its batch failed after 601 s, across two kills of the leader.
 - The upgrade of a running `7d0ced82` on etcd, with three coordinators, four waiting batches and a cancel. 26 calls to the API kept their statuses and
   fields, but for `keep_outcomes`, which is null, the status's `ledger`, which is empty, a timeline from before the stop, and two new probes. One metric is gone.
@@ -77,7 +78,7 @@ And a plain `init` over a killed `fork` may take the live ledger's id.
 | Verdict | [Promises](../../docs/promises.md) |
 |---|---|
 | Held in the record | 2, 3, 4, 12 to 14, 16, 19, 23, 24, 33, 113, and the epochs of 15. Of 11, that one body always has the same public inputs. Of 21, the set of statuses |
-| Held in aimed runs | 30 for a full disk, 106, 128, 173, 175, 184, 185, 264 |
+| Held in aimed runs | 30 for a full disk, 106, 128, 175, 184, 185, 264 |
 | Broken, and held after the fix | 1, 5, 105, 178, 198 (findings 1, 2, 4, 5); 6, 176 (6); 8 (2, 4); 9 (3); 25, 28 (9); 110 (7); 126, 188 (1, 2, 14); 194 (15) |
 | **Broken** | 26 (finding 11) and 112 (finding 12) |
 | Not decided | All others. No proof was verified (10, 20). Nothing lost power (30), flipped a bit (29, 72) or cut a network. No time was judged (31, 177). No run had a second queue, a chain of states, a large body or `--mark-file` |
