@@ -17,7 +17,7 @@ use crate::label::replace;
 use crate::layout::{self, LABEL, PACKS, Part, Position};
 use crate::node::Node;
 use crate::object::{self, Stored};
-use crate::waiting::{PATIENCE, Signal, thrice, within};
+use crate::waiting::{PATIENCE, Signal, within};
 
 const MIRROR: &str = "the mirror in --data-dir";
 
@@ -206,7 +206,8 @@ impl Tender {
             }
             if packs.is_empty() && listed_at.is_none_or(|at| at.elapsed() > periods.tend_packs) && chain.base.is_some()
             {
-                (packs, listed_at) = (copying.target.list(PACKS).await.unwrap_or_default(), Some(Instant::now()));
+                let Ok(listed) = copying.target.list(PACKS).await else { continue };
+                (packs, listed_at) = (listed, Some(Instant::now()));
                 // A pass over many packs outlasts many a process, so each begins at another place.
                 let start = (self.node.options.nonce % packs.len().max(1) as u64) as usize;
                 packs.rotate_left(start);
@@ -218,7 +219,8 @@ impl Tender {
                     scrub_body(&copying, name).await
                 }
                 None => match packs.pop() {
-                    Some(name) => thrice(|| self.scrub_pack(&copying, &name)).await,
+                    // That pass then begins as soon as this one ends.
+                    Some(name) => self.scrub_pack(&copying, &name).await.inspect_err(|_| listed_at = None),
                     None => self.scrub_slot(&copying, turn).await,
                 },
             };

@@ -84,6 +84,26 @@ async fn the_status_fails_while_a_copy_lacks_any_pack() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_failed_call_does_not_put_off_the_mending_of_a_pack_until_the_next_period() {
+    for fails_listing in [true, false] {
+        let (rig, term) = Rig::led(1).await;
+        prove(&term, 1..=8).await;
+        rig.whole().await;
+        rig.stop_all();
+        let (pack, sound) = (rig.archive.names("packs/").remove(0), rig.archive.snapshot());
+        rig.archive.ruin(&pack);
+        let failing = if fails_listing { "packs/".into() } else { pack.clone() };
+        rig.hosts[0].archive.spoil(move |_, name| name.ends_with(&failing).then(down));
+        rig.start_all();
+        let _term = rig.lead(0).await;
+        tokio::time::sleep(Duration::from_secs(120)).await;
+        rig.hosts[0].archive.heal();
+        let is_mended = until("the pack is mended", async || rig.archive.snapshot()[&pack] == sound[&pack]);
+        tokio::time::timeout(Duration::from_secs(300), is_mended).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_key_whose_entry_cannot_be_read_gets_no_second_id() {
     let (rig, term) = Rig::led(1).await;
     prove(&term, 1..=20).await;
