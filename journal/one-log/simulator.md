@@ -31,3 +31,6 @@ Every seed has a new timing, so the port was like a run of new seeds.
   from 6 to 7 of the 8 that are allowed. Sound workers that shared a slice with a wrong one before any cross-check are still suspended, from 2 s up.
 - **One failed call of the archive failed a whole fresh check** (`rollups` 3,613). With a tenth of the calls failing, four repeats in a row got no answer.
 - **A damaged pack whose reading failed once waited ten minutes for the next pass** (`disasters` 356 and 765).
+- **So did one whose listing failed** (`disasters` 465). Now any failed call of a pass makes the next pass follow at once.
+- **Two seeds were too few for `streaming`'s bound on CPU time.** With 448 slices on 16 workers, twelve pairs of seeds gave ratios from 0.995 to 1.065, and 0.978 to 1.040 at `7d0ced82`.
+  The means, 1.026 and 1.015, differ by 1.4 standard errors, so a true rise of 1% is not ruled out. The bound stays at 1.05, over eight seeds.

@@ -48,7 +48,7 @@ fn waits_and_cpu(slices: u32, workers: u32, filling: Option<Filling>) -> [f64; 3
         }
         run(&scenario).unwrap().batches.split_off(1)
     };
-    let batches: Vec<_> = (0..2).into_par_iter().flat_map(measure).collect();
+    let batches: Vec<_> = (0..8).into_par_iter().flat_map(measure).collect();
     let waits = || batches.iter().map(|batch| batch.wait.as_secs_f64() - fill);
     [quantile(waits(), 0.5), quantile(waits(), 1.0), quantile(batches.iter().map(|it| it.busy.as_secs_f64()), 0.5)]
 }
