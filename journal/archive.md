@@ -83,7 +83,7 @@ is down. So a start and a restore do grow with the number of keys, by 80 bytes e
 
 ## What it costs
 
-[The manual](../docs/archive.md#what-the-archive-costs) has the times. The floor for a folder is two synced writes in a row after the seal, the body's list and the entry, each with a sync of its folder. The first runs beside the store's own
+[The manual](../docs/ledger.md) has the times. The floor for a folder is two synced writes in a row after the seal, the body's list and the entry, each with a sync of its folder. The first runs beside the store's own
 write of the body, and the probe runs beside the store's commit. So only the entry adds to a small batch: 1.5 ms. A body of 30 MB also has its parts hashed again at the seal, which is most of its 3 to 9 ms.
 Streaming was not timed by itself. A test shows that under 4 kB is left to write at the seal of a 5 MB body.
 

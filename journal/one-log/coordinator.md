@@ -15,7 +15,7 @@ The hint of missing bodies would have been cheaper, but a client that repeats be
 - A set of keys is still vetted, once, as it opens. Stored keys with no mark are sound or not, and only that check can tell. The thread, the note on disk and the handover for unvetted keys are gone.
 
 **A wrong guess: that the workers' majority ends stray ledgers.** The first port deleted every word from workers about ledgers. A second `init` then answered 404 for the cluster's ids, where it had said 503.
-So one bit came back: a worker says whether it serves another ledger. The file `ledger-in-use` did not. The header `Tutti-Ledger` covers a stray that needs no workers.
+So one bit came back: a worker says whether it serves another ledger. The file `ledger-in-use` came back too, so that a restart does not forget that a worker has served an unused ledger. The header `Tutti-Ledger` covers a stray that needs no workers.
 
 **The leader's clock.** A hint has no age, since it is saved and passed on. So a standby takes the leader's clock from its live heartbeats, and the hint serves only on the same boot.
 With neither, a gap between clocks looks just like an outage. Counting the gap as no time would hide every outage that ends in a reboot, which is the usual case. So the leader believes its own clock,
