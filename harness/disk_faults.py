@@ -25,6 +25,8 @@ CIRCUIT = ["--circuit=random", "--slices=2", "--rows-log2=4", "--workers=2", "--
 BROKEN_S = (0.3, 1, 4)
 # More ids than the clients can have been given with no answer.
 SPARE_IDS = 20
+# A member's journal begins with its magic, its format and the frame that names the snapshot. This is their longest.
+JOURNAL_HEAD_BYTES = 29
 
 
 class Stuck(Exception):
@@ -200,18 +202,24 @@ def damage_mirrors(trial: Trial) -> None:
     trial.bring_back()
 
 
-def damage_files(trial: Trial, folder: Path) -> None:
-    """A few files get a bad bit, are cut short or go: the newest, the oldest or any."""
+def damage_files(trial: Trial, folder: Path, keeps_label: bool = False) -> None:
+    """A few files get a bad bit, are cut short or go: the newest, the oldest or any.
+
+    With no label an archive is empty, which needs an operator, and is the fault `archive-empty`. So no `label` goes. A
+    member has the label in its snapshot, which the head of its journal names, and `keeps_label` spares those two.
+    """
     files = [path for path in folder.rglob("*") if path.is_file() and path.stat().st_size]
+    files = [path for path in files if not (keeps_label and path.name.startswith("snapshot-"))]
     files.sort(key=lambda path: path.stat().st_mtime_ns)
     for victim in sorted({trial.random.choice([files[0], files[-1], trial.random.choice(files)]) for _ in range(3)}):
         good = victim.read_bytes()
-        at = trial.random.randrange(len(good))
+        spared = JOURNAL_HEAD_BYTES if keeps_label and victim.name == "journal" else 0
+        at = trial.random.randrange(spared, len(good))
         bad = trial.random.choice([good[:at], good[:at] + bytes([good[at] ^ 4]) + good[at + 1 :], None])
-        if bad is None and victim.name != "label":  # With no label an archive is empty, which needs an operator.
+        if bad is None and victim.name != "label" and not spared:
             victim.unlink()
         else:
-            victim.write_bytes(bad or b"")
+            victim.write_bytes(bad or good[:spared])
         trial.note("a file is damaged", file=str(victim.relative_to(folder.parent)), bytes=bad and len(bad))
 
 
@@ -424,8 +432,10 @@ def damage_archive(trial: Trial) -> None:
     trial.level("before the damage")
     with frozen(trial.mirrors + trial.members):
         before = copies.contents(trial.archive)
-        for folder in [member.disk for member in trial.members] or [trial.archive]:
-            damage_files(trial, folder)
+        folders = [member.disk for member in trial.members] or [trial.archive]
+        keeper = trial.random.choice(folders)
+        for folder in folders:
+            damage_files(trial, folder, keeps_label=folder == keeper)
         bad = {path: content for path, content in copies.contents(trial.archive).items() if content != before[path]}
         kill(trial.members)
     start(trial.members)

@@ -30,3 +30,4 @@ They ran at a load of 90 to 190 on 32 cores. None lost a confirmed change inside
 | `rolling-restart` | A standby relayed the 503 of a former leader that had just started again |
 | `cut-waiting-leader` | A leader that was cut off from the other mirrors held a long wait for 6 s, in place of 3 |
 | `disks.py` | `tutti up --members 3` failed to start if the members held an election just then |
+| `archive-damaged`, on members | The trial's own mistake. It destroyed every member's snapshot, which is an empty archive, and then demanded a recovery with no operator. One member now keeps its snapshot, as a folder keeps its label |
