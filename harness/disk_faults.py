@@ -220,7 +220,8 @@ def damage_files(trial: Trial, folder: Path, keeps_label: bool = False) -> None:
             victim.unlink()
         else:
             victim.write_bytes(bad or good[:spared])
-        trial.note("a file is damaged", file=str(victim.relative_to(folder.parent)), bytes=bad and len(bad))
+        left = victim.stat().st_size if victim.exists() else None
+        trial.note("a file is damaged", file=str(victim.relative_to(folder.parent)), bytes=left)
 
 
 def cut_power(trial: Trial) -> None:
