@@ -524,5 +524,5 @@ Thirteen more leads were about the ledger on etcd, its guard and its restores. T
 None of these can lose data or give a wrong proof.
 
 - Once a queue's last proof is another circuit's, the settler settles none of the earlier payments, even with `--hold-after`.
-- A liar whose two errors cancel in the proof may get an honest worker quarantined, since `convict_author_of_wrong_sum` judges a sum by the replies in the proof. About 150 batches did not show it.
+- A liar whose two errors cancel in the proof may get an honest worker quarantined, since `convict_author_of_wrong_sum` judges a sum by the replies in the proof. About 150 batches did not show it. An end-to-end test later did, once, going by its logs: the sound worker fell silent, and the liar redid every slice, each with the reply of the slice before. That is now a known issue. The cure would be to check a slice's own equation before its reply convicts anybody. That test's liar is now `stuck`, whose errors cannot cancel.
 - `tutti payments rewind`, given a queue with no proof, goes to the genesis if the queue that proved its batches was removed. That was seen once. It says so, and `--receipt` takes the state forward again.

@@ -21,6 +21,8 @@ pub enum Fault {
     Flip(Task),
     /// Give the reply that was right the time before.
     Stale(Task),
+    /// Give the first reply for ever. Unlike stale replies, these never add up to the right sum.
+    Stuck(Task),
     /// Say of every input that it is invalid.
     Refuse,
     /// Stop computing at the first task, for ever. The network's thread goes on answering.
@@ -37,6 +39,7 @@ impl FromStr for Fault {
         let fault = match text.split_once(':') {
             Some(("flip", name)) => task(name).map(Fault::Flip),
             Some(("stale", name)) => task(name).map(Fault::Stale),
+            Some(("stuck", name)) => task(name).map(Fault::Stuck),
             None if text == "refuse" => Some(Fault::Refuse),
             None if text == "hang" => Some(Fault::Hang),
             None if text == "nearly-there" => Some(Fault::NearlyThere),
@@ -44,7 +47,7 @@ impl FromStr for Fault {
         };
         fault.ok_or_else(|| {
             format!(
-                "give refuse, hang, nearly-there, or flip:TASK or stale:TASK, with one of {:?}",
+                "give refuse, hang, nearly-there, or flip:TASK, stale:TASK or stuck:TASK, with one of {:?}",
                 Task::ALL.map(Task::name)
             )
         })
@@ -66,7 +69,7 @@ impl FaultInjector {
     /// is to hang.
     pub fn before_task(&self, run: RunId, shared: &SharedAgenda) -> Result<(), TaskResult> {
         match self.fault {
-            Fault::Flip(_) | Fault::Stale(_) => Ok(()),
+            Fault::Flip(_) | Fault::Stale(_) | Fault::Stuck(_) => Ok(()),
             Fault::Refuse => Err(TaskResult::Refused),
             Fault::Hang => loop {
                 std::thread::park();
@@ -89,6 +92,8 @@ impl FaultInjector {
             reply.into()
         } else if self.fault == Fault::Stale(task) {
             self.last_reply.lock().replace(reply.clone()).unwrap_or(reply)
+        } else if self.fault == Fault::Stuck(task) {
+            self.last_reply.lock().get_or_insert(reply).clone()
         } else {
             reply
         }

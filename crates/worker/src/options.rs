@@ -74,7 +74,7 @@ pub struct Options {
     /// Exit if one task takes longer than this, so that a supervisor starts the worker afresh
     #[arg(long, value_name = "SECONDS", default_value_t = 600, value_parser = clap::value_parser!(u32).range(1..))]
     pub hang_limit: u32,
-    /// Misbehave on purpose, to test a cluster: flip:TASK or stale:TASK, such as flip:r3, gives wrong replies;
+    /// Misbehave on purpose, to test a cluster: flip:TASK, stale:TASK or stuck:TASK, such as flip:r3, gives wrong replies;
     /// refuse calls every input invalid; hang stops computing; nearly-there does too, and goes on reporting progress
     // Shows that a cluster catches a faulty worker. Off, since that slows batches and has the worker quarantined.
     // Turn it on only in a test. There is no gain to measure: journal/fault-harness.md.

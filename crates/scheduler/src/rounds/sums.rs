@@ -177,6 +177,21 @@ mod tests {
         assert_eq!(Vec::from_iter(batch.effects.iter().filter_map(convicted)), [liar.author]);
     }
 
+    /// The proof depends only on the sum of the replies, which is 3 both times.
+    #[test]
+    #[should_panic(expected = "known issue: errors that cancel convict a sound worker")]
+    fn a_liar_whose_errors_cancel_gets_no_sound_worker_convicted() {
+        let (mut batch, now) = (batch_of(1, 2), Duration::ZERO);
+        let [sound, mut liar] = [sender(), sender()];
+        liar.author.worker = WorkerId(1);
+        for (sender, replies) in [(&liar, [2, 1]), (&sound, [1, 2])] {
+            (0..).zip(replies).for_each(|(slice, byte)| batch.on_reply(slice, TASK, vec![byte].into(), sender, now));
+        }
+        batch.on_verdict(1, Verdict::Proven("p".into()), now);
+        let convicts_sound = |effect: &Effect| matches!(effect, Effect::Convict(author, _) if *author == sound.author);
+        assert!(!batch.effects.iter().any(convicts_sound), "known issue: errors that cancel convict a sound worker");
+    }
+
     #[test]
     fn the_sender_of_a_sum_is_among_the_authors_of_a_disputed_slice() {
         let mut batch = batch();

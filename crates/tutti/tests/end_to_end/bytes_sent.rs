@@ -74,7 +74,7 @@ async fn a_wrong_commitment_inside_a_sum_is_traced_to_its_worker() {
         Cluster::start(&format!("--circuit random --slices 64 --rows-log2 6 --workers 2 {ALWAYS_ADMIT}")).await;
     let mut last_id = cluster.prove(1).await.batch_id;
     cluster.end("worker-0", Signal::KILL).await;
-    cluster.restart("worker-0", &["--misbehave=stale:r1".into()]);
+    cluster.restart("worker-0", &["--misbehave=stuck:r1".into()]);
     let is_quarantined = |name| cluster.log("coordinator-0").contains(&format!("quarantined a worker worker={name}"));
     eventually("the liar has been caught", async || {
         last_id = cluster.prove(last_id + 1).await.batch_id;
