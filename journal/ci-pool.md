@@ -26,6 +26,12 @@ beside six simulations. That machine had other work too, so the gain of the chan
 longest chain, from the tests' build to the end-to-end tests, keeps moving. The end-to-end tests are dealt into five parts and one for the slow ones,
 since one step of 32 cores would have to wait for an empty machine. A test program begins as soon as it and its crate's programs are linked.
 
+## The result
+
+**The aim of 12 minutes is missed.** From a fresh clone, one run took 1,045 s on the same 32 cores, against 1,377 s. A few small jobs ran beside it, and two steps failed by chance.
+The tests' build ended after 617 s, and the processors were 99% busy when they were sampled at 14 minutes. So the pool is bound by the work, and no longer by its order. The next gains are
+one build of the program, and cheaper worlds in the simulator.
+
 ## Two builds of the program remain
 
 The aim was to build each program once. The earlier and the next release's builds are gone. The shipped program and the tests' still differ,
