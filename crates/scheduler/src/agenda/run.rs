@@ -31,6 +31,8 @@ pub(super) struct Run<S> {
     /// The replies computed so far. They are kept until the batch is published, since a new leader will ask for them
     /// again.
     replies: BTreeMap<TaskId, Bytes>,
+    /// The tasks of those. Each choice of a task asks every run for them.
+    kept: TaskSet,
     /// `None` until the present leader has sent orders for this run.
     pub leader: Option<LeaderView>,
 }
@@ -73,6 +75,7 @@ impl<S> Run<S> {
             wanted: TaskSet::NONE,
             computed: TaskSet::NONE,
             replies: BTreeMap::new(),
+            kept: TaskSet::NONE,
             leader: None,
         }
     }
@@ -93,7 +96,7 @@ impl<S> Run<S> {
         let deferred = if grouping.is_some() { (were_deferred & self.wanted) - resend } else { TaskSet::NONE };
         let released = were_deferred - deferred;
         let reported = reported - released - resend;
-        let to_send = ((self.wanted | released) & self.kept() & table.possible_with(round)) - reported;
+        let to_send = ((self.wanted | released) & self.kept & table.possible_with(round)) - reported;
         // Kept replies go into sums too, as in a replay or for a new leader.
         let to_sum = grouping.map_or(TaskSet::NONE, |_| (to_send & table.summable()) - released - resend);
         for task in to_send.iter() {
@@ -122,7 +125,7 @@ impl<S> Run<S> {
     /// Whether it has yet to compute this reply for the present leader, and has the challenges to do so.
     pub fn will_compute(&self, task: TaskId) -> bool {
         let is_possible = self.leader.is_some_and(|leader| self.table[task].challenges <= leader.round);
-        is_possible && self.wanted.contains(task) && !self.replies.contains_key(&task)
+        is_possible && self.wanted.contains(task) && !self.kept.contains(task)
     }
 
     /// Whether it has been sent no challenge, so that all its results depend only on its keys and its input.
@@ -146,22 +149,22 @@ impl<S> Run<S> {
             return None;
         }
         // In a replay this goes on with the last round for which it has challenges.
-        next_task(&self.table, self.challenges.len(), self.wanted - self.kept(), self.computed)
+        next_task(&self.table, self.challenges.len(), self.wanted - self.kept, self.computed)
     }
 
     /// Whether it has anything left to compute, now or in a later round.
     pub fn is_wanted(&self) -> bool {
-        !(self.wanted - self.kept()).is_empty()
+        !(self.wanted - self.kept).is_empty()
     }
 
     /// Whether the present round waits for a reply that it has yet to compute.
     pub fn is_awaited(&self) -> bool {
-        !((self.wanted & self.table.due_by(self.challenges.len())) - self.kept()).is_empty()
+        !((self.wanted & self.table.due_by(self.challenges.len())) - self.kept).is_empty()
     }
 
     /// The tasks that it need not run again.
     pub fn done(&self) -> TaskSet {
-        self.computed | self.kept()
+        self.computed | self.kept
     }
 
     pub fn is_in_memory(&self) -> bool {
@@ -219,6 +222,7 @@ impl<S> Run<S> {
         self.computed |= task;
         if table.replies().contains(task) {
             self.replies.insert(task, reply.clone());
+            self.kept |= task;
         }
         let leader = self.leader.as_mut().filter(|leader| table[task].challenges <= leader.round)?;
         if leader.reported.contains(task) {
@@ -250,10 +254,6 @@ impl<S> Run<S> {
         challenges.iter().fold(Tag::first(self.id), |tag, challenge| tag.then(challenge))
     }
 
-    fn kept(&self) -> TaskSet {
-        self.replies.keys().copied().collect()
-    }
-
     /// Stores the challenges of an assignment. A prefix of the known ones means that the leader is replaying, and
     /// changes nothing. A challenge that differs drops every result that depended on the old one.
     fn adopt_challenges(&mut self, challenges: Vec<Bytes>) {
@@ -263,6 +263,7 @@ impl<S> Run<S> {
         }
         let survivors = self.table.possible_with(common);
         self.replies.retain(|&task, _| survivors.contains(task));
+        self.kept = self.kept & survivors;
         self.computed = self.computed & survivors;
         if let Some(leader) = &mut self.leader {
             leader.reported = leader.reported & survivors;
