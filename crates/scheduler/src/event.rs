@@ -51,6 +51,8 @@ pub enum Event {
     /// Comes before [`Event::CheckCrashed`], if the check took more memory than any sound witness does. A worker with less
     /// to spare is only interrupted, and that then confirms the crash.
     CheckAteMemory { job: JobId, slice: SliceId },
+    /// Another coordinator has turned slow or silent, and so may its zone have. Repeats do no harm.
+    NetworkInDoubt,
     /// The time that [`next_tick`](crate::Scheduler::next_tick) named has come. The reports that had arrived by then must
     /// be given first, or their workers look late.
     Tick,
