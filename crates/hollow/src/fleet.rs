@@ -27,7 +27,7 @@ const DISK_BYTES: u64 = 1 << 44;
 /// What one batch would take if the leader and the network took no time, and the balance were perfect.
 pub fn arithmetic(options: &Options) -> Duration {
     let slices_a_core = f64::from(options.slices) / f64::from(options.workers) / f64::from(options.cores);
-    let slice_msms: f32 = Task::ALL.map(Task::cost_msms).iter().sum();
+    let slice_msms: f32 = Task::ALL.map(Task::cost_msms::<Bn254>).iter().sum();
     let msm = Duration::from_millis(options.msm_ms.into());
     msm.mul_f32(slice_msms).mul_f64(slices_a_core.max(slices_a_core.powf(SPEED_UP_EXPONENT)))
 }
@@ -129,7 +129,8 @@ async fn run_tasks(shared: Arc<SharedAgenda>, cores: u32, msm: Duration, replies
         }
         if let Some(mut work) = begun {
             let task = Task::ALL[work.task.index()];
-            let left = msm.mul_f32(task.cost_msms()).as_secs_f64() * rand::random_range(1.0 - JITTER..1.0 + JITTER);
+            let left =
+                msm.mul_f32(task.cost_msms::<Bn254>()).as_secs_f64() * rand::random_range(1.0 - JITTER..1.0 + JITTER);
             let reply = replies.of(work.run.slice, task, &work.input, &work.challenges);
             work.state = Some(Box::new(()));
             tasks.push(Sleeping { work, reply, left, core_time: Duration::ZERO });

@@ -11,13 +11,16 @@
 //! An arrow means "on the same machine, before". No task needs another's MSM. Only the witness and the product are sure
 //! to stay in memory: what the other tasks leave is a cache, and a task that finds it gone works it out again.
 
+use std::any::TypeId;
+
 use tutti_protocol::{Reuse, SliceReplies, TaskId, TaskSet, TaskTable};
 use tutti_verifier::encoding::WORD_BYTES;
 
-use crate::{Curve, compressed};
+use crate::{Bn254, Curve, compressed};
 
-/// What the opening costs more without the quotient's parts: a residue, and the fixed polynomials on its coset.
-const RESIDUE_AT_ALPHA_MSMS: f32 = 2.0;
+/// What the opening costs more without the quotient's parts, on BN254 and on BLS12-381: a residue, and the fixed
+/// polynomials on its coset.
+const RESIDUE_AT_ALPHA_MSMS: [f32; 2] = [2.0, 1.05];
 
 /// A round of SPEC.md.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -121,13 +124,13 @@ impl Task {
                 challenges: task.challenges_needed(),
                 needs: task.needs().iter().map(|needed| needed.id()).collect(),
                 needs_key: task.needs_key(),
-                cost: task.cost_msms(),
+                cost: task.cost_msms::<G>(),
                 reply_bytes: if is_present { task.reply_bytes::<G>() } else { 0 },
             }
         };
         let high = if plain_gates { TaskSet::NONE } else { Task::QuotientHigh.id().into() };
-        let reuse =
-            Reuse { task: Task::Opening.id(), of: high | Task::QuotientLow.id(), cost_without: RESIDUE_AT_ALPHA_MSMS };
+        let cost_without = on_curve::<G>(RESIDUE_AT_ALPHA_MSMS);
+        let reuse = Reuse { task: Task::Opening.id(), of: high | Task::QuotientLow.id(), cost_without };
         let summable = Task::ALL.into_iter().filter(|task| task.is_summable()).map(Task::id).collect();
         TaskTable::new(Round::NAMES.to_vec(), Task::ALL.map(describe).to_vec())
             .with_reuse(reuse)
@@ -221,23 +224,25 @@ impl Task {
         self.needs_key() && self != Task::Z
     }
 
-    /// The task's time, in MSMs of the slice's size, once those that it needs have run.
+    /// The task's time on curve `G`, in MSMs of the slice's size, once those that it needs have run.
     ///
-    /// Measured for payments in slices of 2^18 rows with warm caches, by the `share` example.
-    pub fn cost_msms(self) -> f32 {
+    /// Measured for payments in slices of 2^18 rows with warm caches, by the `share` example. An MSM takes about twice
+    /// as long on BLS12-381, and work in the scalar field takes the same time, so that work weighs half as much there.
+    pub fn cost_msms<G: Curve>(self) -> f32 {
         use Task::*;
-        match self {
-            Witness => 0.6,
-            A | B => 0.55,
-            C => 0.6,
-            Product => 0.21,
-            QuotientHigh => 1.65,
-            WireCosets | ProductCosets => 0.25,
-            QuotientLow => 1.1,
-            Z | R1 | R2 | R3 | H3 | H4 => 1.0,
-            Values => 0.12,
-            Opening => 1.15,
-        }
+        on_curve::<G>(match self {
+            Witness => [0.6, 0.2],
+            A | B => [0.55, 0.4],
+            C => [0.6, 0.55],
+            Product => [0.21, 0.11],
+            QuotientHigh => [1.65, 0.9],
+            WireCosets => [0.25, 0.25],
+            ProductCosets => [0.25, 0.14],
+            QuotientLow => [1.1, 0.55],
+            Z | R1 | R2 | R3 | H3 | H4 => [1.0, 1.0],
+            Values => [0.12, 0.08],
+            Opening => [1.15, 1.12],
+        })
     }
 
     /// The length of the task's reply on curve `G`.
@@ -250,4 +255,8 @@ impl Task {
             A | B | C | Z | R1 | R2 | R3 | H3 | H4 | Opening => compressed::point_bytes::<G>(),
         }
     }
+}
+
+fn on_curve<G: Curve>([bn254, bls12_381]: [f32; 2]) -> f32 {
+    if TypeId::of::<G>() == TypeId::of::<Bn254>() { bn254 } else { bls12_381 }
 }
