@@ -5,4 +5,5 @@ mod binding;
 mod blobs;
 mod determinism;
 mod files;
+mod pinned;
 mod streams;
