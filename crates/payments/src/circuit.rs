@@ -11,61 +11,56 @@ use tutti_circuit::{
     Split, Splitter, Steps, Unavailable, Witness,
 };
 
-use crate::batch::{self, BindingInput, Entry, Input, Owner, PaymentsSplitter, Section, Sent};
-use crate::cut::memory::Access;
+use crate::batch::{self, BindingInput, Input, PaymentsSplitter};
+use crate::cut::memory::{Access, Clock};
 use crate::cut::{Counts, CutKinds, LateSlices, Map};
-use crate::gadgets::{
-    Checked, Rows, SHARED_PER_SLOT, SignatureInputs, Signed, Slot, SlotInputs, Timing, binding_step, cut_slot_step,
-    public_inputs, signature_step, slot_step,
-};
+use crate::design::example_accounts;
+use crate::gadgets::{Checked, Rows, SHARED_PER_SLOT, TUPLE_VALUES, binding_step, public_inputs, slot_step};
 use crate::layout::{Kind, Kinds};
-use crate::replay::{Replay, entry_values};
-use crate::signature::challenge;
+use crate::replay::{Filled, Replay};
 use crate::slices::Slices;
-use crate::traffic::{Traffic, generate, sign, test_keys};
-use crate::{
-    Arrangement, Checkpoint, Cut, Funds, Params, ParamsError, Payment, PaymentField, Role, State, lanes, tree,
-};
+use crate::{Arrangement, Checkpoint, Cut, Design, Params, ParamsError, PaymentField, Role, lanes};
 
 /// The root and the payments hash each enter a slice, and leave it.
 const CHECKPOINT_LINKS: u32 = 4;
 /// Beside its records' links, a binding slice has one for each public input and start, and two for each carried value.
 const BINDING_OTHER_LINKS_MAX: u32 = 7 + 4 + 2 * 5;
-/// How many made-up accounts pay each other in [`Circuit::example`].
-const EXAMPLE_ACCOUNTS: u32 = 1024;
 
-/// A slot's values. Its timing counts only if the tree is cut.
-type TimedSlot<F> = (Slot<F>, Timing<F>);
-
-/// The payment circuit. Its public inputs are the old root, the old payments hash, the new root and the new hash.
+/// A payment circuit: `Payments<F>` is `payments` over the field `F`. Its public inputs are the old root, the old payments hash, the new root and the new hash.
 ///
 /// With blobs, three follow: a point, the value there of the polynomial of the payments' [`words`](crate::words), and
 /// the count of payments.
-pub struct Payments<F: PaymentField> {
+pub struct Payments<R: Design> {
     shape: Shape,
     slices: Slices,
     chain_id: u64,
-    pub(crate) slots: (Steps<F>, SlotInputs),
-    /// The steps of a plain slice, if there are any.
-    pub(crate) signatures: Option<(Steps<F>, SignatureInputs)>,
+    pub(crate) slots: (Steps<R::Field>, R::SlotInputs),
+    /// The rows of a plain slice, if there are any.
+    pub(crate) signatures: Option<R::Plain>,
     /// The steps of a binding slice, if there are blobs.
-    binding: Option<Steps<F>>,
-    kinds: OnceLock<Kinds<F>>,
+    binding: Option<Steps<R::Field>>,
+    kinds: OnceLock<Kinds<R::Field>>,
     /// If the tree is cut. Its collectors then have the binding.
-    late: OnceLock<LateSlices<F>>,
-    pub(crate) cut_kinds: OnceLock<CutKinds<F>>,
-    pub(crate) padding: Slot<F>,
-    /// The old value and the new of each of padding's accesses, if the tree is cut.
-    padding_entries: Vec<[F; 2]>,
+    late: OnceLock<LateSlices<R::Field>>,
+    pub(crate) cut_kinds: OnceLock<CutKinds<R::Field>>,
+    pub(crate) padding: R::Padding,
     checks_early: bool,
 }
 
 impl<F: PaymentField> Payments<F> {
+    /// The rows that one payment takes, if the tree is not cut.
+    pub fn payment_rows(chain_id: u64) -> usize {
+        slot_step::<F>(chain_id, Checked::InTheSlot, false).0.program.template().rows.len()
+    }
+}
+
+impl<R: Design> Payments<R> {
     /// The circuit. It builds one slot now, and whole slices' rows on first use.
     pub fn new(params: Params) -> Result<Self, ParamsError> {
-        params.check::<F>()?;
+        params.check::<R>()?;
         match params.cut {
             Some(cut) => Self::with_cut(params, cut),
+            None if R::HAS_TALLY => Err(ParamsError::RollupDoesNotFit { rows_log2: params.rows_log2 }),
             None if params.sizes > 1 => Err(ParamsError::SizesWithoutCut),
             None => Self::uncut(params),
         }
@@ -73,17 +68,13 @@ impl<F: PaymentField> Payments<F> {
 
     fn uncut(params: Params) -> Result<Self, ParamsError> {
         let Params { rows_log2, slices, chain_id, blobs, .. } = params;
-        let arrangement = Arrangement::choose::<F>(params);
+        let arrangement = Arrangement::choose::<R::Field>(params);
         let Arrangement { capacity, per_slice, hash_slices, .. } = arrangement;
         let checked = Checked::of(hash_slices);
-        let (slot, slot_inputs) = slot_step(chain_id, checked, blobs);
+        let (slot, slot_inputs) = R::slot_step(params, checked, None);
         let slots = Steps::new(slot, per_slice).within(rows_log2)?;
-        let mut signatures = None;
-        if checked == Checked::InAPlainSlice {
-            let (signature, inputs) = signature_step();
-            signatures =
-                Some((Steps::new(signature, hash_slices.saturating_mul(per_slice)).within(rows_log2)?, inputs));
-        }
+        let places = (checked == Checked::InAPlainSlice).then(|| hash_slices.saturating_mul(per_slice));
+        let signatures = places.map(|places| R::plain(places, rows_log2)).transpose()?;
         let mut binding = None;
         if blobs {
             binding = Some(Steps::new(binding_step(per_slice), arrangement.binding_steps()).within(rows_log2)?);
@@ -100,54 +91,43 @@ impl<F: PaymentField> Payments<F> {
             slots: (slots, slot_inputs),
             signatures,
             binding,
-            padding_entries: Vec::new(),
             kinds: OnceLock::new(),
             late: OnceLock::new(),
             cut_kinds: OnceLock::new(),
-            padding: padding(chain_id),
+            padding: R::padding(chain_id),
             checks_early: true,
         })
     }
 
     fn with_cut(params: Params, cut: Cut) -> Result<Self, ParamsError> {
         let Params { rows_log2, slices, chain_id, blobs, .. } = params;
-        let (Some(capacity), Some(per_slice), true) = (params.capacity, params.per_slice, cut.is_possible()) else {
+        let per_slice = params.per_slice.filter(|count| count.is_multiple_of(R::SLOTS_PER_STEP));
+        let (Some(capacity), Some(per_slice), true) = (params.capacity, per_slice, cut.is_possible()) else {
             return Err(ParamsError::Cut);
         };
         let checked = Checked::of(params.hash_slices.unwrap_or(1));
-        let (slot, slot_inputs) = cut_slot_step(chain_id, checked, blobs, cut, crate::cut::time_bits(capacity));
-        let slots = Steps::new(slot, per_slice).within(rows_log2)?;
-        let mut signatures = None;
-        if checked == Checked::InAPlainSlice {
-            let (signature, inputs) = signature_step();
-            let count = signature.count_max(rows_log2);
-            signatures = Some((Steps::new(signature, count).within(rows_log2)?, inputs));
-        }
-        let counts = Counts::new(&Rows::<F>::new(chain_id, blobs), params, cut, [capacity, per_slice], checked)
+        let (slot, slot_inputs) = R::slot_step(params, checked, Some((cut, crate::cut::time_bits(capacity))));
+        let slots = Steps::new(slot, per_slice / R::SLOTS_PER_STEP).within(rows_log2)?;
+        let counts = Counts::new(&Rows::<R>::new(params), params, cut, [capacity, per_slice], checked)
             .ok_or(ParamsError::Cut)?;
+        let signatures = counts.per_plain.map(|places| R::plain(places, rows_log2)).transpose()?;
         if counts.active() > slices.into() {
             return Err(ParamsError::Capacity { capacity, per_slice, needed: counts.active(), slices });
         }
-        let (active, public_inputs) = (counts.active() as u32, public_inputs(blobs));
+        let (active, public_inputs) = (counts.active() as u32, public_inputs::<R>(blobs));
         Ok(Payments {
             shape: Shape { rows_log2, slices, active, public_inputs },
-            slices: Slices::Cut(Arc::new(Map::new(cut, counts, blobs))),
+            slices: Slices::Cut(Arc::new(Map::new::<R>(cut, counts, blobs))),
             chain_id,
             slots: (slots, slot_inputs),
             signatures,
             binding: None,
-            padding_entries: entry_values(&[padding_section(chain_id)], cut, |_| false),
             kinds: OnceLock::new(),
             late: OnceLock::new(),
             cut_kinds: OnceLock::new(),
-            padding: padding(chain_id),
+            padding: R::padding(chain_id),
             checks_early: true,
         })
-    }
-
-    /// The rows that one payment takes, if the tree is not cut.
-    pub fn payment_rows(chain_id: u64) -> usize {
-        slot_step::<F>(chain_id, Checked::InTheSlot, false).0.program.template().rows.len()
     }
 
     /// Which slice proves what, unless the tree is cut.
@@ -166,27 +146,36 @@ impl<F: PaymentField> Payments<F> {
     }
 
     /// The gates and copies of a slice in one of the sizes, which count from the smallest.
-    pub(crate) fn layout_in(&self, size: usize, slice: SliceId) -> Layout<F> {
-        let plain = self.signatures.as_ref().map(|(steps, _)| steps);
+    pub(crate) fn layout_in(&self, size: usize, slice: SliceId) -> Layout<R::Field> {
+        let plain = self.signatures.as_ref();
         if let Some((map, late)) = self.cut_parts() {
-            let kinds = self.cut_kinds.get_or_init(|| CutKinds::new(late, &self.slots.0, plain));
+            let kinds = self.cut_kinds.get_or_init(|| CutKinds::new::<R>(late, &self.slots.0, plain));
             return kinds.layout(map, &late.head.1, size, slice);
         }
         let kinds = self.kinds.get_or_init(|| Kinds {
             slots: Kind::new(&self.slots.0),
-            plain: plain.map(Kind::new),
+            plain: plain.map(R::lay_out_plain).map(Kind::of),
             binding: self.binding.as_ref().map(Kind::new),
         });
         kinds.layout(&self.arrangement().expect("the tree is not cut"), slice)
     }
 
-    pub(crate) fn cut_parts(&self) -> Option<(&Map, &LateSlices<F>)> {
+    pub(crate) fn cut_parts(&self) -> Option<(&Map, &LateSlices<R::Field>)> {
         let map = self.slices.map()?;
-        let build = || {
-            let values = &self.padding_entries;
-            LateSlices::new(map, [0, 1].map(|k| Access { entry: 0, gap: 0, old: values[k][0], new: values[k][1] }))
-        };
-        Some((map, self.late.get_or_init(build)))
+        Some((map, self.late.get_or_init(|| LateSlices::new::<R>(map, self.accesses_of_padding()))))
+    }
+
+    /// What the rows make of a slot that is padding.
+    fn accesses_of_padding(&self) -> [Access<R::Field>; 2] {
+        let (step, zero) = (self.slots.0.step(), R::Field::default());
+        let padding =
+            Filled { before: Checkpoint { root: zero, payments_hash: zero }, clock: Clock::default(), played: None };
+        let mut values = vec![zero; step.program.template().variables as usize];
+        R::assign(self, &mut values, &vec![padding; R::SLOTS_PER_STEP as usize]);
+        step.program.solve(&mut values).expect("padding breaks no gate");
+        let tuples = step.shared.last_chunk::<TUPLE_VALUES>().expect("a slot shares its tuples last");
+        let [_, old, _, new, _, second_old, _, second_new] = tuples.map(|variable| values[variable as usize]);
+        [(old, new), (second_old, second_new)].map(|(old, new)| Access { entry: 0, gap: 0, old, new })
     }
 
     /// The most payments in a batch.
@@ -196,7 +185,7 @@ impl<F: PaymentField> Payments<F> {
 
     /// How many payments each slice has slots for, unless it is plain.
     pub fn per_slice(&self) -> u32 {
-        self.slots.0.count()
+        self.slots.0.count() * R::SLOTS_PER_STEP
     }
 
     /// The chain that signatures must name.
@@ -216,111 +205,91 @@ impl<F: PaymentField> Payments<F> {
     }
 
     /// The witness of a slice that has slots.
-    fn slots_witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
-        let (steps, inputs) = &self.slots;
-        let input = Input::read(slice, self.slices.slots(slice), self.cut().is_some(), input)?;
+    fn slots_witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<R::Field>, NoWitness> {
+        let (steps, input) = (&self.slots.0, Input::<R>::read(&self.slices, slice, input)?);
         let slots = self.slots(slice, &input)?;
 
         let public_inputs = input.last.map(|last| batch::public_inputs(input.checkpoints[0], last));
         let mut witness = steps.blank(&public_inputs.unwrap_or_default());
-        for (values, (slot, timing)) in steps.values_mut(&mut witness).zip(&slots) {
-            inputs.assign(values, slot);
-            inputs.accesses.iter().for_each(|accesses| accesses.assign(values, *timing));
-        }
-        self.solved(slice, steps, witness)
-    }
-
-    /// The witness of a plain slice. A bad signature is refused in better words by its hash slice, which comes first.
-    fn signatures_witness(
-        &self,
-        slice: SliceId,
-        (steps, inputs): &(Steps<F>, SignatureInputs),
-        input: &[u8],
-    ) -> Result<Witness<F>, NoWitness> {
-        let sent = batch::read_plain_input::<F>(self.slices.slots(slice), input)?;
-        let signed = sent.par_iter().map(|sent| {
-            let Some(Sent { payment, key }) = *sent else { return self.padding.signed() };
-            let challenge = challenge(payment.signature.r8, key, payment.message(self.chain_id)).into_bigint();
-            Signed { key, signature: payment.signature, challenge }
-        });
-        let mut signed: Vec<_> = signed.collect();
-        // The last group may have fewer slots than its plain slice has steps.
-        signed.resize(steps.count() as usize, self.padding.signed());
-
-        let mut witness = steps.blank(&[]);
-        for (values, signed) in steps.values_mut(&mut witness).zip(&signed) {
-            inputs.assign(values, signed);
-        }
-        self.solved(slice, steps, witness)
+        let each = Vec::from_iter(steps.values_mut(&mut witness).zip(slots.chunks(R::SLOTS_PER_STEP as usize)));
+        each.into_par_iter().for_each(|(values, slots)| R::assign(self, values, slots));
+        let verdict = self.solve(slice, steps, &mut witness);
+        self.unless_refused((witness, verdict))
     }
 
     /// The witness of a binding slice. Any records satisfy its gates: it is the copies that make them the slots' own.
-    fn binding_witness(&self, slice: SliceId, steps: &Steps<F>, input: &[u8]) -> Result<Witness<F>, NoWitness> {
+    fn binding_witness(
+        &self,
+        slice: SliceId,
+        steps: &Steps<R::Field>,
+        input: &[u8],
+    ) -> Result<Witness<R::Field>, NoWitness> {
         let slots = self.slices.slots(slice);
         let input = BindingInput::read(self.shape, slice, slots.end - slots.start, input)?;
         let mut witness = steps.blank(&input.public_inputs);
         for (values, records) in steps.values_mut(&mut witness).zip(input.records.chunks(self.per_slice() as usize)) {
             for (&[real, variable], &record) in steps.step().shared.as_chunks::<SHARED_PER_SLOT>().0.iter().zip(records)
             {
-                values[real as usize] = F::from(record != 0);
-                values[variable as usize] = F::from(record);
+                values[real as usize] = R::Field::from(record != 0);
+                values[variable as usize] = R::Field::from(record);
             }
         }
         steps.run(&mut witness, &input.entering)?;
         Ok(witness)
     }
 
-    fn solved(&self, slice: SliceId, steps: &Steps<F>, mut witness: Witness<F>) -> Result<Witness<F>, NoWitness> {
-        match lanes::solve(steps, &mut witness) {
-            Err(broken) if self.checks_early => {
-                let slot = self.slices.slots(slice).start + broken.instance as u64;
-                Err(Refusal(format!("the payment in slot {slot} breaks the constraint `{}`", broken.label)).into())
-            }
+    /// Solves a slice whose steps have their inputs, and names the first slot at fault.
+    pub(crate) fn solve(
+        &self,
+        slice: SliceId,
+        steps: &Steps<R::Field>,
+        witness: &mut Witness<R::Field>,
+    ) -> Result<(), Refusal> {
+        lanes::solve(steps, witness).map_err(|broken| {
+            let slot = self.slices.slots(slice).start + broken.instance as u64 * u64::from(R::SLOTS_PER_STEP);
+            let or_next = if R::SLOTS_PER_STEP > 1 { " or the next" } else { "" };
+            Refusal(format!("the {} in slot {slot}{or_next} breaks the constraint `{}`", R::NOUN, broken.label))
+        })
+    }
+
+    fn unless_refused<T>(&self, (witness, verdict): (T, Result<(), Refusal>)) -> Result<T, NoWitness> {
+        match verdict {
+            Err(refusal) if self.checks_early => Err(refusal.into()),
             _ => Ok(witness),
         }
     }
 
     /// All of a slice's slots: its payments, and padding wherever it has none.
-    fn slots(&self, slice: SliceId, input: &Input<F>) -> Result<Vec<TimedSlot<F>>, Refusal> {
-        let slots = self.slices.slots(slice);
+    fn slots(&self, slice: SliceId, input: &Input<R>) -> Result<Vec<Filled<R>>, Refusal> {
+        let (slots, cut) = (self.slices.slots(slice), self.cut());
         let replayed = input.sections.par_iter().enumerate().map(|(k, section)| {
-            let replay = Replay::new(section, input.checkpoints[k], &slots, self.chain_id());
+            let replay = Replay::new(section, input.checkpoints[k], &slots);
             if self.checks_early {
-                replay.check(&[input.checkpoints[k], input.checkpoints[k + 1]], self.cut())?;
+                replay.check(&[input.checkpoints[k], input.checkpoints[k + 1]], cut, self.chain_id)?;
             }
-            let mut timings = Vec::new();
-            if let Some(cut) = self.cut() {
-                timings = replay.timings(&input.accesses[k], input.clocks[k]);
-                if self.checks_early {
-                    replay.check_note(cut, &input.accesses[k], &timings, input.clocks[k + 1])?;
-                }
+            let filled = replay.slots(cut.map(|_| (input.clocks[k], &input.accesses[k][..])));
+            if let Some(cut) = cut.filter(|_| self.checks_early) {
+                replay.check_note(cut, &input.accesses[k], &filled, input.clocks[k + 1])?;
             }
-            let timings = timings.into_iter().chain(std::iter::repeat(Timing::default()));
-            Ok(Vec::from_iter(replay.slots().into_iter().zip(timings)))
+            Ok(filled)
         });
         // Collected in order first, so that the refusal is the same however the threads ran.
         let replayed: Result<Vec<_>, Refusal> = replayed.collect::<Vec<_>>().into_iter().collect();
 
-        let padding = |k: usize| {
-            let timing = Timing { before: input.clocks.get(k).copied().unwrap_or_default(), gaps: [0; 2] };
-            (Slot { before: input.checkpoints[k], ..self.padding }, timing)
-        };
-        let mut all = Vec::new();
-        for (k, (section, real)) in input.sections.iter().zip(replayed?).enumerate() {
-            all.resize(section.first.saturating_sub(slots.start) as usize, padding(k));
-            all.extend(real);
-        }
-        all.resize((slots.end - slots.start) as usize, padding(input.sections.len()));
-        Ok(all)
+        let mut clocks = input.clocks.clone();
+        Ok(input.by_slot(replayed?, |k, slot| {
+            clocks[k] = R::pad(clocks[k], slot);
+            Filled { before: input.checkpoints[k], clock: clocks[k], played: None }
+        }))
     }
 }
 
-impl<F: PaymentField> Circuit<F> for Payments<F> {
+impl<R: Design> Circuit<R::Field> for Payments<R> {
     fn shape(&self) -> Shape {
         self.shape
     }
 
-    fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable> {
+    fn layout(&self, slice: SliceId) -> Result<Layout<R::Field>, Unavailable> {
         Ok(self.layout_in(self.slices.map().map_or(0, |map| map.sizes.len() - 1), slice))
     }
 
@@ -340,19 +309,20 @@ impl<F: PaymentField> Circuit<F> for Payments<F> {
     }
 
     fn plain_slices(&self) -> u32 {
-        (0..self.shape.active).filter(|&slice| matches!(self.role(slice), Role::Collector | Role::Signatures)).count()
-            as u32
+        let is_plain = |role| role == Role::Signatures || (role == Role::Collector && !R::HAS_TALLY);
+        (0..self.shape.active).map(|slice| self.role(slice)).filter(|&role| is_plain(role)).count() as u32
     }
 
     fn footprint(&self) -> Footprint {
         if let Some(map) = self.slices.map() {
-            return map.footprint(&self.shape);
+            return map.footprint::<R>(&self.shape);
         }
-        let shared = |steps: &Steps<F>| steps.count() * steps.step().shared.len() as u32;
+        let shared = |steps: &Steps<R::Field>| steps.count() * steps.step().shared.len() as u32;
         let mut footprint = Footprint::typical(&self.shape);
-        if let Some((signatures, _)) = &self.signatures {
+        if let Some(arrangement) = self.arrangement().filter(|arrangement| arrangement.hash_slices > 0) {
             footprint.templates += 1;
-            footprint.links = footprint.links.max(shared(signatures));
+            footprint.links =
+                footprint.links.max(arrangement.hash_slices * arrangement.per_slice * R::CLAIM_VALUES as u32);
         }
         if let Some(binding) = &self.binding {
             let links = self.slices.first_early() * (shared(binding) + BINDING_OTHER_LINKS_MAX);
@@ -369,53 +339,37 @@ impl<F: PaymentField> Circuit<F> for Payments<F> {
     }
 
     fn batch_bytes_max(&self) -> usize {
-        batch::bytes_max(self.capacity(), self.has_blobs()) + batch::notes_bytes_max(self.capacity())
+        batch::bytes_max::<R>(self.capacity(), self.has_blobs()) + batch::notes_bytes_max::<R>(self.capacity())
     }
 
-    fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError> {
-        let mut splitter = Box::new(PaymentsSplitter::new(self.slices.clone(), self.chain_id));
+    fn split(&self, batch: &Bytes) -> Result<Split<R::Field>, BatchError> {
+        let mut splitter = Box::new(PaymentsSplitter::<R>::new(self.slices.clone(), self.chain_id));
         splitter.expect_saved();
         splitter.finish(batch)
     }
 
-    fn splitter(self: Arc<Self>) -> Box<dyn Splitter<F>> {
-        Box::new(PaymentsSplitter::new(self.slices.clone(), self.chain_id))
+    fn splitter(self: Arc<Self>) -> Box<dyn Splitter<R::Field>> {
+        Box::new(PaymentsSplitter::<R>::new(self.slices.clone(), self.chain_id))
     }
 
     fn splits_early(&self) -> bool {
         true
     }
 
-    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
+    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<R::Field>, NoWitness> {
         match (self.role(slice), self.cut_parts(), &self.binding, &self.signatures) {
-            (Role::Head, Some((map, late)), ..) => late.head_witness(map, self.shape, input),
+            (Role::Head, Some((map, late)), ..) => late.head_witness::<R>(map, self.shape, input),
             (Role::Tree, Some((map, late)), ..) => late.tree_witness(map, slice, input),
             (Role::Collector, Some((map, late)), ..) => late.collector_witness(map, slice, input),
             (Role::Collector, _, Some(binding), _) => self.binding_witness(slice, binding, input),
-            (Role::Signatures, _, _, Some(signatures)) => self.signatures_witness(slice, signatures, input),
+            (Role::Signatures, _, _, Some(plain)) => {
+                self.unless_refused(R::plain_witness(self, plain, slice, &Input::read(&self.slices, slice, input)?))
+            }
             _ => self.slots_witness(slice, input),
         }
     }
 
     fn example(&self, _: SliceId) -> Result<Example, Unavailable> {
-        let accounts = self.cut().map_or(EXAMPLE_ACCOUNTS, |cut| cut.accounts_max().min(EXAMPLE_ACCOUNTS));
-        Ok(Example::Batch(generate(&mut State::for_tests(accounts, self.chain_id), self, Traffic::default())))
-    }
-}
-
-fn padding<F: PaymentField>(chain_id: u64) -> Slot<F> {
-    let start = Checkpoint { root: F::ZERO, payments_hash: F::ZERO };
-    Slot { real: F::ZERO, ..Replay::new(&padding_section(chain_id), start, &(0..1), chain_id).slots()[0] }
-}
-
-/// A valid payment of nothing, in a tree of one account.
-fn padding_section<F: PaymentField>(chain_id: u64) -> Section<F> {
-    let key = test_keys(0..1)[0];
-    Section {
-        first: 0,
-        padding_before: 0,
-        payments: vec![sign(Payment::default(), key, chain_id)],
-        accounts: [(0, Entry { owner: Owner::Key(key), funds: Funds::default() })].into(),
-        multiproof: tree::path(0).map(|place| (place, F::constants().empty[place.0])).to_vec(),
+        Ok(Example::Batch(R::example(self, example_accounts(self.cut()))))
     }
 }

@@ -21,7 +21,10 @@ pub(crate) struct Kind<F> {
 
 impl<F: PaymentField> Kind<F> {
     pub fn new(steps: &Steps<F>) -> Self {
-        let (template, ports) = steps.lay_out();
+        Self::of(steps.lay_out())
+    }
+
+    pub fn of((template, ports): (Template<F>, Ports)) -> Self {
         let Ports { public, entering, leaving, shared, .. } = &ports;
         let ends = template.ends([public, entering, leaving].into_iter().chain(shared).flatten().copied());
         Kind { template: Arc::new(template), ports, ends }

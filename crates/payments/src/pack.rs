@@ -7,14 +7,13 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use tutti_circuit::batch::to_word;
 
-use crate::batch::{Entry, Notes, Owner, SECTION_PAYMENTS_MAX, Section, Writer};
+use crate::batch::{Notes, SECTION_PAYMENTS_MAX, Section, Writer, play};
 use crate::blobs::OpenBlobs;
-use crate::field::{hash, hash_all};
+use crate::field::hash;
 use crate::gadgets::{Checked, slot_step};
 use crate::record::RECORDS_MAX;
-use crate::replay::writes_of;
 use crate::signature::{Statement, verify_all};
-use crate::tree::{self, History, ROOT, Write};
+use crate::tree::{self, Entry, History, Owner, ROOT, Write};
 use crate::{Blobs, CHAIN_ID_DEFAULT, Checkpoint, Cut, DEPTH, Funds, Invalid, Payment, PaymentField, State};
 
 /// Up to this many payments, a batch is taken to be for slices of 2^16 rows.
@@ -102,10 +101,13 @@ impl<F: PaymentField> State<F> {
     pub fn packer(&mut self, packing: Packing) -> Packer<'_, F> {
         let per_slice = packing.per_slice.unwrap_or_else(|| payments_in_rows::<F>(ROWS_LOG2_DEFAULT)).max(1);
         Packer {
-            writer: Writer::new(self.chain_id, packing.blobs, self.checkpoint()),
+            writer: Writer::new(self.chain_id.into(), packing.blobs, self.checkpoint()),
             first: self.checkpoint(),
             blobs: packing.blobs.then(OpenBlobs::default),
-            notes: packing.cut.filter(|cut| cut.is_possible()).map(|cut| Notes::new(cut, &self.tree)),
+            notes: packing
+                .cut
+                .filter(|cut| cut.is_possible())
+                .map(|cut| Notes::new(cut, self.chain_id.into(), |place| self.tree.node(place))),
             undo: Some(Undo { payments_hash: self.payments_hash, funds: FxHashMap::default() }),
             state: self,
             unchecked: packing.unchecked,
@@ -224,7 +226,7 @@ impl<F: PaymentField> Packer<'_, F> {
         let blobs = self.blobs.take().map(|blobs| blobs.seal(payments_hashes));
         let point = blobs.as_ref().map(|blobs| F::from_be_bytes_mod_order(&blobs.point()));
         if let Some(notes) = &self.notes {
-            self.writer.put_note(notes.cut(), notes.before_end(&self.state.tree));
+            self.writer.put_note(notes.cut(), notes.before_end(|place| self.state.tree.node(place)));
         }
         if !self.unchecked {
             self.undo = None;
@@ -238,7 +240,7 @@ impl<F: PaymentField> Packer<'_, F> {
         self.pending.iter().for_each(|payment| funds.apply(payment));
         let unfunded = payments.iter().enumerate().find_map(|(index, payment)| {
             let why = payment.check_funds(funds.get(payment.from), funds.get(payment.to)).err();
-            let why = why.or_else(|| self.notes.as_ref()?.cut().check(payment).err());
+            let why = why.or_else(|| self.notes.as_ref()?.cut().check([payment.from, payment.to]).err());
             funds.apply(payment);
             Some((index, why?))
         });
@@ -298,36 +300,34 @@ impl<F: PaymentField> Packer<'_, F> {
         let mut funds = Overlay::new(state);
         let touched: Vec<_> = runs.iter().map(|payments| funds.apply_all(payments)).collect();
         let funds = Vec::from_iter(funds.into_changed());
-        let key_hashes = hash_all(funds.par_iter().map(|&(index, _)| state.accounts[index as usize].key.into()));
-        let key_hashes = funds.iter().map(|&(index, _)| index).zip(key_hashes).collect();
 
         let cut = self.notes.as_ref().map(Notes::cut);
         let mut times = vec![0];
         runs.iter().enumerate().for_each(|(k, payments)| times.push(times[k] + 2 * payments.len() as u32));
-        let (history, payments_hashes) = rayon::join(
-            || state.history(&payments, &touched, &times, &key_hashes, cut),
-            || state.payments_hashes(&runs),
-        );
+        let (history, payments_hashes) =
+            rayon::join(|| state.history(&payments, &touched, &times, cut), || state.payments_hashes(&runs));
         let node = |place, time| history.node(place, time).unwrap_or_else(|| state.tree.node(place));
         let sections = runs.par_iter().zip(&touched).enumerate().map(|(k, (payments, touched))| {
-            let named = Section::named(payments);
+            let named = Section::<F>::named(payments);
             let entry = |(&index, &[funds, _]): (&u32, &[Funds; 2])| {
-                let key = state.accounts[index as usize].key;
-                let owner = if named[&index] { Owner::Key(key) } else { Owner::KeyHash(key_hashes[&index]) };
-                (index, Entry { owner, funds })
+                let mut entry = state.entry(index, funds);
+                if !named[&index] {
+                    entry.owner = Owner::KeyHash(history.key_hash(index, times[k + 1]).expect("the leaf is written"));
+                }
+                (index, entry)
             };
-            let multiproof = tree::multiproof(touched.keys().copied()).into_iter();
+            let multiproof = tree::multiproof::<F>(touched.keys().copied()).into_iter();
             let offset = if k == 0 { 0 } else { first.len() + (k - 1) * per_section };
             Section {
                 first: u64::from(self.written) + offset as u64,
                 padding_before: self.padding.into(),
                 payments: payments.to_vec(),
-                accounts: touched.iter().map(entry).collect(),
+                leaves: touched.iter().map(entry).collect(),
                 multiproof: multiproof.map(|place| (place, node(place, times[k]))).collect(),
             }
         });
-        let notes = || self.notes.as_mut().map(|notes| notes.before_sections(&payments, &times, node));
-        let (sections, notes) = rayon::join(|| sections.collect::<Vec<_>>(), notes);
+        let sections: Vec<_> = sections.collect();
+        let notes = self.notes.as_mut().map(|notes| notes.before_sections(&sections, node));
         let mut notes = notes.into_iter().flatten();
         for (k, section) in (1..).zip(sections) {
             if let Some((cut, words)) = cut.zip(notes.next()) {
@@ -360,25 +360,25 @@ impl<F: PaymentField> Drop for Packer<'_, F> {
 
 impl<F: PaymentField> State<F> {
     /// `times` has the time before each section, and after the last.
-    fn history(
-        &self,
-        payments: &[Payment<F>],
-        touched: &[Touched],
-        times: &[u32],
-        key_hashes: &FxHashMap<u32, F>,
-        cut: Option<Cut>,
-    ) -> History<F> {
+    fn history(&self, payments: &[Payment<F>], touched: &[Touched], times: &[u32], cut: Option<Cut>) -> History<F> {
         let before = |place| self.tree.node(place);
         let Some(cut) = cut else {
             let writes = times[1..].iter().zip(touched).flat_map(|(&time, touched)| {
-                touched.iter().map(move |(&index, &[_, funds])| Write { index, time, funds })
+                touched.iter().map(move |(&index, &[_, funds])| Write { index, time, entry: self.entry(index, funds) })
             });
-            return History::new(writes.collect(), key_hashes, before);
+            return History::new(writes.collect(), before);
         };
-        let mut funds = key_hashes.keys().map(|&index| (index, self.accounts[index as usize].funds)).collect();
-        History::of_leaves(writes_of(payments, &mut funds), key_hashes)
-            .up_to(cut.height.into(), before, |time| time)
-            .up_to(DEPTH, before, |time| times[times.partition_point(|&end| end < time)])
+        let named = touched.iter().flat_map(Touched::keys);
+        let mut leaves = named.map(|&index| (index, self.accounts[index as usize].leaf().into())).collect();
+        History::of_leaves(play::<F>(payments, 0, &mut leaves).1).up_to(cut.height.into(), before, |time| time).up_to(
+            DEPTH,
+            before,
+            |time| times[times.partition_point(|&end| end < time)],
+        )
+    }
+
+    fn entry(&self, index: u32, funds: Funds) -> Entry<F> {
+        crate::Account { funds, ..self.accounts[index as usize] }.leaf().into()
     }
 
     /// The payments hash before each section, and after the last.
@@ -423,7 +423,7 @@ impl<'a, F: PaymentField> Overlay<'a, F> {
     }
 
     fn apply_all(&mut self, payments: &[Payment<F>]) -> Touched {
-        let before: Vec<_> = Section::named(payments).into_keys().map(|index| (index, self.get(index))).collect();
+        let before: Vec<_> = Section::<F>::named(payments).into_keys().map(|index| (index, self.get(index))).collect();
         payments.iter().for_each(|payment| self.apply(payment));
         before.into_iter().filter_map(|(index, before)| Some((index, [before?, self.get(index)?]))).collect()
     }

@@ -1,6 +1,6 @@
 //! Accounts, payments, and the rules that make a payment valid.
 
-use crate::{PaymentField, Point, Signature};
+use crate::{Leaf, PaymentField, Point, Signature};
 
 /// A signed payment. Accounts are named by their place in the tree.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -70,6 +70,13 @@ pub struct Account<F> {
     pub key: Point<F>,
     /// What it holds.
     pub funds: Funds,
+}
+
+impl<F: Copy> Account<F> {
+    /// Its leaf in the tree of `payments`.
+    pub(crate) fn leaf(&self) -> Leaf<F> {
+        Leaf { keys: self.key, funds: [self.funds, Funds::default()] }
+    }
 }
 
 /// The part of an account that payments change.

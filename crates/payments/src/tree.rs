@@ -1,12 +1,12 @@
 //! The Merkle tree of accounts, and its history over a run of writes.
 
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
 
 use crate::field::hash_all;
-use crate::{DEPTH, Funds, PaymentField};
+use crate::rules::leaf_word;
+use crate::{DEPTH, Funds, Leaf, PaymentField, Rules};
 
-/// A node's height above the leaves, and its place among the nodes of that height.
+/// A node's height above the accounts, and its place among the nodes of that height.
 pub(crate) type Place = (usize, u32);
 
 /// The root's place.
@@ -45,20 +45,59 @@ impl<F: PaymentField> Tree<F> {
     }
 }
 
-/// An account's new funds. Writes at the same time count as one change to the tree.
+/// A leaf, as far as it is known.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Write {
+pub(crate) struct Entry<F> {
+    pub owner: Owner<F>,
+    pub funds: [Funds; 2],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Owner<F> {
+    Keys([F; 2]),
+    /// This is enough for a leaf that only receives.
+    KeyHash(F),
+}
+
+impl<F> From<Leaf<F>> for Entry<F> {
+    fn from(Leaf { keys, funds }: Leaf<F>) -> Self {
+        Entry { owner: Owner::Keys(keys), funds }
+    }
+}
+
+impl<F: PaymentField> Entry<F> {
+    /// Changes the leaf, and gives it as it was. Keys that are not known count as zeros, and stay as they are.
+    pub fn change(&mut self, apply: impl FnOnce(&mut Leaf<F>)) -> Leaf<F> {
+        let keys = if let Owner::Keys(keys) = self.owner { keys } else { [F::ZERO; 2] };
+        let before = Leaf { keys, funds: self.funds };
+        let mut after = before;
+        apply(&mut after);
+        self.funds = after.funds;
+        if let Owner::Keys(keys) = &mut self.owner {
+            *keys = after.keys;
+        }
+        before
+    }
+}
+
+/// A leaf's new contents. Writes at the same time count as one change to the tree.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Write<F> {
+    /// The leaf's.
     pub index: u32,
     pub time: u32,
-    pub funds: Funds,
+    pub entry: Entry<F>,
 }
 
 /// Every value that the nodes take as some accounts are written.
 ///
 /// One write after another would hash one path after another, on one thread. But a node at any time depends only on
 /// the level below, so this goes level by level, and all of a level's hashes are independent.
-pub(crate) struct History<F> {
-    levels: Vec<Level<F>>,
+pub(crate) struct History<R: Rules> {
+    /// From the leaves up.
+    levels: Vec<Level<R::Field>>,
+    /// One for each change to a leaf.
+    key_hashes: Vec<R::Field>,
 }
 
 /// The changes to the nodes of one height.
@@ -86,59 +125,93 @@ impl Moment {
     }
 }
 
-impl<F: PaymentField> History<F> {
-    /// No account may be written twice at one time. `before` gives a node that has not been written yet.
-    pub fn new(writes: Vec<Write>, key_hashes: &FxHashMap<u32, F>, before: impl Fn(Place) -> F) -> Self {
-        Self::of_leaves(writes, key_hashes).up_to(DEPTH, before, |time| time)
+impl<R: Rules> History<R> {
+    /// No leaf may be written twice at one time. `before` gives a node that has not been written yet.
+    pub fn new(writes: Vec<Write<R::Field>>, before: impl Fn(Place) -> R::Field) -> Self {
+        Self::of_leaves(writes).up_to(DEPTH, before, |time| time)
     }
 
     /// The same for the leaves alone.
-    pub fn of_leaves(writes: Vec<Write>, key_hashes: &FxHashMap<u32, F>) -> Self {
-        History { levels: hash_levels(vec![Level::of_leaves(writes, key_hashes)]) }
+    pub fn of_leaves(writes: Vec<Write<R::Field>>) -> Self {
+        Self::several_of_leaves(vec![writes]).remove(0)
     }
 
     /// Adds the levels up to `top`. In those, a write counts from the time that `round_up` gives, which saves hashes.
-    pub fn up_to(mut self, top: usize, before: impl Fn(Place) -> F, round_up: impl Fn(u32) -> u32) -> Self {
-        for height in self.levels.len() - 1..top {
-            let parents = self.levels[height].parents(|index| before((height, index)), &round_up);
-            self.levels.extend(hash_levels(vec![parents]));
+    pub fn up_to(mut self, top: usize, before: impl Fn(Place) -> R::Field, round_up: impl Fn(u32) -> u32) -> Self {
+        for height in R::LEAF_HEIGHT + self.levels.len() - 1..top {
+            let parents = self.level(height).parents(|index| before((height, index)), &round_up);
+            self.levels.extend(hash_levels::<R>(vec![parents]));
         }
         self
     }
 
     /// Separate histories up to `top`, which share the vector lanes. `before` is told which of them asks.
-    pub fn several<'a>(
-        writes: impl Iterator<Item = (Vec<Write>, &'a FxHashMap<u32, F>)>,
+    pub fn several(
+        writes: Vec<Vec<Write<R::Field>>>,
         top: usize,
-        before: impl Fn(usize, Place) -> F,
+        before: impl Fn(usize, Place) -> R::Field,
     ) -> Vec<Self> {
-        let leaves = hash_levels(writes.map(|(writes, key_hashes)| Level::of_leaves(writes, key_hashes)).collect());
-        let mut histories = Vec::from_iter(leaves.into_iter().map(|leaves| History { levels: vec![leaves] }));
-        for height in 0..top {
+        let mut histories = Self::several_of_leaves(writes);
+        for height in R::LEAF_HEIGHT..top {
             let parents = |(k, history): (usize, &Self)| {
-                history.levels[height].parents(|index| before(k, (height, index)), |time| time)
+                history.level(height).parents(|index| before(k, (height, index)), |time| time)
             };
-            let levels = hash_levels(histories.iter().enumerate().map(parents).collect());
+            let levels = hash_levels::<R>(histories.iter().enumerate().map(parents).collect());
             histories.iter_mut().zip(levels).for_each(|(history, level)| history.levels.push(level));
         }
         histories
     }
 
     /// A node once the writes at `time` are done, if it has been written by then.
-    pub fn node(&self, (height, index): Place, time: u32) -> Option<F> {
-        let Level { moments, values } = &self.levels[height];
-        let latest = moments.partition_point(|&moment| moment <= Moment::new(index, time)).checked_sub(1)?;
-        (moments[latest].index() == index).then(|| values[latest])
+    pub fn node(&self, (height, index): Place, time: u32) -> Option<R::Field> {
+        let level = self.level(height);
+        level.latest(index, time).map(|at| level.values[at])
+    }
+
+    /// The hash of a leaf's keys, likewise.
+    pub fn key_hash(&self, leaf: u32, time: u32) -> Option<R::Field> {
+        self.levels[0].latest(leaf, time).map(|at| self.key_hashes[at])
+    }
+
+    fn level(&self, height: usize) -> &Level<R::Field> {
+        &self.levels[height - R::LEAF_HEIGHT]
+    }
+
+    fn several_of_leaves(mut writes: Vec<Vec<Write<R::Field>>>) -> Vec<Self> {
+        let moment = |write: &Write<_>| Moment::new(write.index, write.time);
+        writes.iter_mut().for_each(|writes| writes.sort_by_cached_key(moment));
+        let owners = Vec::from_iter(writes.iter().flatten().map(|write| write.entry.owner));
+        let mut key_hashes = &hash_owners::<R>(&owners)[..];
+        let leaves = writes.iter().map(|writes| {
+            let key_hashes = key_hashes.split_off(..writes.len()).expect("each write has an owner").to_vec();
+            let values = writes.iter().zip(&key_hashes).map(|(write, &hash)| [hash, leaf_word(write.entry.funds)]);
+            (Level { moments: writes.iter().map(moment).collect(), values: values.collect() }, key_hashes)
+        });
+        let (leaves, key_hashes): (_, Vec<_>) = leaves.unzip();
+        let history = |(leaves, key_hashes)| History { levels: vec![leaves], key_hashes };
+        hash_levels::<R>(leaves).into_iter().zip(key_hashes).map(history).collect()
     }
 }
 
+/// The hash of each owner's keys. A run of the same owner is hashed once.
+fn hash_owners<R: Rules>(owners: &[Owner<R::Field>]) -> Vec<R::Field> {
+    let runs = || owners.chunk_by(PartialEq::eq);
+    let keys =
+        runs().filter_map(|run| if let Owner::Keys([left, right]) = run[0] { Some((left, right)) } else { None });
+    let (left, right): (Vec<_>, Vec<_>) = keys.unzip();
+    let mut hashes = R::hash_columns(&left, &right).into_iter();
+    let mut hash = |owner| match owner {
+        Owner::Keys(_) => hashes.next().expect("each run of keys has a hash"),
+        Owner::KeyHash(hash) => hash,
+    };
+    runs().flat_map(|run| std::iter::repeat_n(hash(run[0]), run.len())).collect()
+}
+
 impl<F: PaymentField> Level<F> {
-    /// What each written leaf is the hash of.
-    fn of_leaves(mut writes: Vec<Write>, key_hashes: &FxHashMap<u32, F>) -> Level<[F; 2]> {
-        let moment = |write: &Write| Moment::new(write.index, write.time);
-        writes.sort_unstable_by_key(moment);
-        let values = writes.iter().map(|write| [key_hashes[&write.index], write.funds.word()]).collect();
-        Level { moments: writes.iter().map(moment).collect(), values }
+    /// Which change is a node's latest at `time`.
+    fn latest(&self, index: u32, time: u32) -> Option<usize> {
+        let latest = self.moments.partition_point(|&moment| moment <= Moment::new(index, time)).checked_sub(1)?;
+        (self.moments[latest].index() == index).then_some(latest)
     }
 
     /// The changes to the level above, each with the two children that it is the hash of. It merges siblings by time.
@@ -171,10 +244,10 @@ impl<F: PaymentField> Level<F> {
     }
 }
 
-fn hash_levels<F: PaymentField>(levels: Vec<Level<[F; 2]>>) -> Vec<Level<F>> {
+fn hash_levels<R: Rules>(levels: Vec<Level<[R::Field; 2]>>) -> Vec<Level<R::Field>> {
     let mut columns = (Vec::new(), Vec::new());
     levels.iter().for_each(|level| columns.extend(level.values.iter().map(|&[left, right]| (left, right))));
-    let hashes = F::constants().poseidon2.hash_columns(&[&columns.0, &columns.1]);
+    let hashes = R::hash_columns(&columns.0, &columns.1);
     let mut rest = &hashes[..];
     let hashed = |Level { moments, .. }| {
         let values = rest.split_off(..moments.len()).expect("each change has a hash").to_vec();
@@ -183,16 +256,16 @@ fn hash_levels<F: PaymentField>(levels: Vec<Level<[F; 2]>>) -> Vec<Level<F>> {
     levels.into_iter().map(hashed).collect()
 }
 
-/// The siblings of a leaf's path, from the bottom.
+/// The siblings of an account's path, from the bottom.
 pub(crate) fn path(index: u32) -> [Place; DEPTH] {
     std::array::from_fn(|height| (height, (index >> height) ^ 1))
 }
 
 /// The nodes that, with these leaves, determine the root. The leaves are distinct and in order, as is the result.
-pub(crate) fn multiproof(leaves: impl IntoIterator<Item = u32>) -> Vec<Place> {
+pub(crate) fn multiproof<R: Rules>(leaves: impl IntoIterator<Item = u32>) -> Vec<Place> {
     let mut known: Vec<u32> = leaves.into_iter().collect();
     let mut needed = Vec::new();
-    for height in 0..DEPTH {
+    for height in R::LEAF_HEIGHT..DEPTH {
         let alone = known.chunk_by(|left, right| left / 2 == right / 2).filter(|family| family.len() == 1);
         needed.extend(alone.map(|family| (height, family[0] ^ 1)));
         known.iter_mut().for_each(|index| *index /= 2);

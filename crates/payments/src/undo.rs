@@ -18,11 +18,9 @@ use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
 use bytes::BufMut;
-use rayon::prelude::*;
 use tutti_circuit::batch::{Reader, Word, to_word};
 use tutti_files::{Draft, follow_links};
 
-use crate::field::hash_all;
 use crate::files::{create_folder, read, read_payments, replace};
 use crate::tree::{History, Write};
 use crate::{FileError, Funds, Payment, PaymentField, Rewound, State};
@@ -430,12 +428,13 @@ impl<F: PaymentField> State<F> {
 
     /// Sets the funds of distinct accounts, and hashes their paths again. It skips accounts that do not exist.
     pub(crate) fn set_funds(&mut self, funds: impl Iterator<Item = (u32, Funds)>) {
-        let writes = funds.filter(|&(index, _)| (index as usize) < self.accounts.len());
-        let writes: Vec<_> = writes.map(|(index, funds)| Write { index, time: 1, funds }).collect();
-        writes.iter().for_each(|write| self.accounts[write.index as usize].funds = write.funds);
-        let key_hashes = hash_all(writes.par_iter().map(|write| self.accounts[write.index as usize].key.into()));
-        let key_hashes = writes.iter().map(|write| write.index).zip(key_hashes).collect();
-        let history = History::new(writes, &key_hashes, |place| self.tree.node(place));
+        let count = self.accounts.len();
+        let writes = funds.filter(|&(index, _)| (index as usize) < count);
+        let writes = writes.map(|(index, funds)| {
+            self.accounts[index as usize].funds = funds;
+            Write { index, time: 1, entry: self.accounts[index as usize].leaf().into() }
+        });
+        let history = History::new(writes.collect(), |place| self.tree.node(place));
         self.tree.advance(&history);
     }
 }

@@ -6,96 +6,93 @@ use tutti_circuit::batch::{Reader, WORD_BYTES, malformed};
 use tutti_circuit::{BatchError, SliceId};
 
 use super::late::read_accesses;
-use super::{Section, Sizes, read_checkpoint};
+use super::{Section, Sizes, read_checkpoint, read_clock};
 use crate::cut::memory::{Access, Clock};
-use crate::{Checkpoint, Payment, PaymentField, Point};
+use crate::rules::Move;
+use crate::slices::Slices;
+use crate::{Checkpoint, Role, Rules};
 
-/// A slice's input, decoded.
-pub(crate) struct Input<F> {
+/// The input of a slice with slots or of a plain slice, decoded.
+pub(crate) struct Input<R: Rules> {
+    slots: Range<u64>,
     /// For slice 0, the batch's last checkpoint.
-    pub last: Option<Checkpoint<F>>,
+    pub last: Option<Checkpoint<R::Field>>,
     /// One more than there are sections.
-    pub checkpoints: Vec<Checkpoint<F>>,
-    /// In order. Each overlaps the slice, and any slots between them are padding.
-    pub sections: Vec<Section<F>>,
-    /// If the tree is cut, one for each checkpoint.
-    pub clocks: Vec<Clock<F>>,
-    /// If the tree is cut, those of each section's payments.
-    pub accesses: Vec<Vec<[Access<F>; 2]>>,
+    pub checkpoints: Vec<Checkpoint<R::Field>>,
+    /// In order. Each overlaps the slice, and any slots between them are padding. A plain slice's have no multiproofs.
+    pub sections: Vec<Section<R>>,
+    /// One for each checkpoint. They are zeros unless the tree is cut.
+    pub clocks: Vec<Clock<R::Field>>,
+    /// If the tree is cut and the slice has slots, those of each section's payments.
+    pub accesses: Vec<Vec<[Access<R::Field>; 2]>>,
 }
 
-impl<F: PaymentField> Input<F> {
-    pub fn read(slice: SliceId, slots: Range<u64>, is_cut: bool, input: &[u8]) -> Result<Self, BatchError> {
-        let mut reader = Reader::new(input);
+impl<R: Rules> Input<R> {
+    pub fn read(slices: &Slices, slice: SliceId, input: &[u8]) -> Result<Self, BatchError> {
+        let (is_cut, is_plain) = (slices.map().is_some(), slices.role(slice) == Role::Signatures);
+        let (mut reader, slots) = (Reader::new(input), slices.slots(slice));
         let last = (slice == 0).then(|| read_checkpoint(&mut reader)).transpose()?;
-        let mut input = Input { last, checkpoints: vec![], sections: vec![], clocks: vec![], accesses: vec![] };
+        let mut input = Input { slots, last, checkpoints: vec![], sections: vec![], clocks: vec![], accesses: vec![] };
         loop {
             input.checkpoints.push(read_checkpoint(&mut reader)?);
-            if is_cut {
-                input.clocks.push(Clock { digest: reader.scalar()?, time: reader.u32()? });
-            }
+            input.clocks.push(if is_cut { read_clock::<R>(&mut reader)? } else { Clock::default() });
             if reader.rest().is_empty() {
                 return Ok(input);
             }
-            let section = read_section(&mut reader, Section::decode)?;
-            check_place(&section, input.sections.last(), &slots)?;
-            if is_cut {
+            let section =
+                read_section(&mut reader, if is_plain { Section::decode_without_multiproof } else { Section::decode })?;
+            check_place(&section, input.sections.last(), &input.slots)?;
+            if is_cut && !is_plain {
                 let accesses = section.payments.iter().map(|_| read_accesses(&mut reader));
                 input.accesses.push(accesses.collect::<Result<_, _>>()?);
             }
             input.sections.push(section);
         }
     }
-}
 
-/// A payment, and its sender's key.
-#[derive(Clone, Copy)]
-pub(crate) struct Sent<F> {
-    pub payment: Payment<F>,
-    pub key: Point<F>,
-}
-
-/// A plain slice's input, decoded: what each of its slots holds, or `None` for padding.
-pub(crate) fn read_plain_input<F: PaymentField>(
-    slots: Range<u64>,
-    input: &[u8],
-) -> Result<Vec<Option<Sent<F>>>, BatchError> {
-    let mut reader = Reader::new(input);
-    let mut sent = vec![None; (slots.end - slots.start) as usize];
-    let mut before = None;
-    while !reader.rest().is_empty() {
-        let section = read_section(&mut reader, Section::decode_without_multiproof)?;
-        check_place(&section, before.as_ref(), &slots)?;
-        for (slot, &payment) in section.range().zip(&section.payments).filter(|(slot, _)| slots.contains(slot)) {
-            sent[(slot - slots.start) as usize] = Some(Sent { payment, key: section.key(payment.from) });
+    /// One item for each of the slice's slots. Each section gives those of its own that are in the slice. For each other
+    /// slot, `padding` is told how many sections came before, and the slot.
+    pub fn by_slot<T>(&self, of_sections: Vec<Vec<T>>, mut padding: impl FnMut(usize, u64) -> T) -> Vec<T> {
+        let mut all = Vec::new();
+        let ends = self.sections.iter().map(|section| section.first).chain([self.slots.end]);
+        for (k, (end, own)) in ends.zip(of_sections.into_iter().chain([Vec::new()])).enumerate() {
+            all.extend((self.slots.start + all.len() as u64..end).map(|slot| padding(k, slot)));
+            all.extend(own);
         }
-        before = Some(section);
+        all
     }
-    Ok(sent)
+
+    /// What each of the slice's slots holds, or `None` for padding.
+    pub fn moves(&self) -> Vec<Option<Move<R>>> {
+        let own = |section: &Section<R>| {
+            section.moves().into_iter().filter(|played| self.slots.contains(&played.slot)).map(Some).collect()
+        };
+        self.by_slot(self.sections.iter().map(own).collect(), |_, _| None)
+    }
 }
 
-fn read_section<F: PaymentField>(
+fn read_section<R: Rules>(
     reader: &mut Reader,
-    decode: impl Fn(u64, u32, &[u8], &mut Reader) -> Result<Section<F>, BatchError>,
-) -> Result<Section<F>, BatchError> {
+    decode: impl Fn(u64, u32, &[u8], &mut Reader) -> Result<Section<R>, BatchError>,
+) -> Result<Section<R>, BatchError> {
     let (first, padding_before) = (u64::from(reader.u32()?), u64::from(reader.u32()?));
-    let Sizes { payments, body_bytes, words } = Sizes::read(reader)?;
+    let Sizes { payments, body_bytes, words } = Sizes::read::<R>(reader)?;
     let (body, words) = (reader.bytes(body_bytes)?, reader.bytes(words * WORD_BYTES)?);
     match decode(first, payments, body, &mut Reader::new(words)) {
         Ok(section) => Ok(Section { padding_before, ..section }),
         Err(BatchError::Malformed(why)) => {
             let first = first.saturating_sub(padding_before);
             let last = first + u64::from(payments) - 1;
-            Err(malformed(format!("in the section of payments {first} to {last}, {why}")))
+            Err(malformed(format!("in the section of {}s {first} to {last}, {why}", R::NOUN)))
         }
         Err(other) => Err(other),
     }
 }
 
 /// A slice's sections must each come after the one `before`, and overlap its `slots`.
-fn check_place<F: PaymentField>(
-    section: &Section<F>,
-    before: Option<&Section<F>>,
+fn check_place<R: Rules>(
+    section: &Section<R>,
+    before: Option<&Section<R>>,
     slots: &Range<u64>,
 ) -> Result<(), BatchError> {
     let follows = before.is_none_or(|before| before.range().end <= section.first);

@@ -1,10 +1,12 @@
 //! The inputs of the slices that wait for the seal when the tree is cut, as a worker reads them.
 //!
 //! ```text
-//! head        the public inputs   for each size, the state after its last slot   what each branch shares
+//! head        the public inputs   any tally's hash of the timings, or 0   what each branch shares
 //!             the nodes above the branches, by number   for each level above those: the right child, and the parent
+//!             for each size up to the batch's own, the payments hash and the clock after its last payment
 //! collector   the values that enter   the time: u32   the slots that the batch's size feeds: u32
 //!             for each slot that is filled: 0: u128 for padding | its record: u128   its two accesses
+//!             and with a tally: 0: u8 | 1: u8   its second word in the bridge list
 //! tree        the values that enter   for each branch: a count: u32   (number: u32   time: u32   old   new, if time > 0)*
 //! access      entry: u32   gap: u32   old   new
 //! ```
@@ -13,36 +15,47 @@ use bytes::BufMut;
 use tutti_circuit::batch::{Reader, WORD_BYTES, malformed, open_input, to_word};
 use tutti_circuit::{BatchError, Shape};
 
+use super::{put_clock, read_clock};
 use crate::cut::Map;
-use crate::cut::memory::{Access, Change};
-use crate::gadgets::SLOT_STATE;
-use crate::{Cut, DEPTH, PaymentField};
+use crate::cut::memory::{Access, Change, Clock};
+use crate::{Cut, DEPTH, PaymentField, Rules};
 
 pub(super) const ACCESS_BYTES: usize = 8 + 2 * WORD_BYTES;
 
 pub(crate) struct HeadInput<F> {
     pub public_inputs: Vec<F>,
-    pub ends: Vec<F>,
+    pub timings_hash: F,
+    pub ends: Vec<(F, Clock<F>)>,
     pub branches: Vec<F>,
     pub nodes: Vec<F>,
     pub path: Vec<F>,
 }
 
 impl<F: PaymentField> HeadInput<F> {
-    pub(super) fn to_bytes(&self) -> Vec<u8> {
-        let HeadInput { public_inputs, ends, branches, nodes, path } = self;
-        [public_inputs, ends, branches, nodes, path].into_iter().flatten().copied().flat_map(to_word).collect()
+    pub(super) fn to_bytes<R: Rules<Field = F>>(&self) -> Vec<u8> {
+        let HeadInput { public_inputs, timings_hash, ends, branches, nodes, path } = self;
+        let words = [public_inputs, &vec![*timings_hash], branches, nodes, path];
+        let mut bytes = Vec::from_iter(words.into_iter().flatten().copied().flat_map(to_word));
+        for &(payments_hash, clock) in ends {
+            bytes.extend(to_word(payments_hash));
+            put_clock::<R>(&mut bytes, clock);
+        }
+        bytes
     }
 
-    pub fn read(map: &Map, shape: Shape, input: &[u8]) -> Result<Self, BatchError> {
+    pub fn read<R: Rules<Field = F>>(map: &Map, shape: Shape, input: &[u8]) -> Result<Self, BatchError> {
         let (public_inputs, mut reader) = open_input(shape, 0, input)?;
-        let input = HeadInput {
+        let mut input = HeadInput {
             public_inputs,
-            ends: reader.scalars(map.sizes.len() * SLOT_STATE)?,
+            timings_hash: reader.scalar()?,
             branches: reader.scalars(map.cut.branches() * 4)?,
             nodes: reader.scalars(map.cut.branches() - 1)?,
             path: reader.scalars((DEPTH - map.cut.top_height()) * 2)?,
+            ends: Vec::new(),
         };
+        while input.ends.is_empty() || (input.ends.len() < map.sizes.len() && !reader.rest().is_empty()) {
+            input.ends.push((reader.scalar()?, read_clock::<R>(&mut reader)?));
+        }
         reader.finish().map(|()| input)
     }
 }
@@ -51,6 +64,8 @@ impl<F: PaymentField> HeadInput<F> {
 #[derive(Clone, Copy)]
 pub(crate) struct Collected<F> {
     pub record: u128,
+    /// Its second word in the bridge list, if it is there.
+    pub bridge_key: Option<F>,
     pub accesses: [Access<F>; 2],
 }
 
@@ -63,14 +78,18 @@ pub(crate) struct CollectorInput<F> {
 }
 
 impl<F: PaymentField> CollectorInput<F> {
-    pub fn read(carried: usize, slots_max: u64, input: &[u8]) -> Result<Self, BatchError> {
+    pub fn read(map: &Map, carried: usize, slots_max: u64, input: &[u8]) -> Result<Self, BatchError> {
         let mut reader = Reader::new(input);
         let (entering, time, slots_fed) = (reader.scalars(carried)?, reader.u32()?, reader.u32()? as usize);
         let mut slots = Vec::new();
         while !reader.rest().is_empty() {
             slots.push(match u128::from_be_bytes(*reader.array()?) {
                 0 => None,
-                record => Some(Collected { record, accesses: read_accesses(&mut reader)? }),
+                record => {
+                    let accesses = read_accesses(&mut reader)?;
+                    let is_listed = map.has_tally && reader.array()? != &[0];
+                    Some(Collected { record, accesses, bridge_key: is_listed.then(|| reader.scalar()).transpose()? })
+                }
             });
         }
         if slots.len() > slots_fed || slots_fed as u64 > slots_max {

@@ -2,86 +2,104 @@
 //!
 //! ```text
 //! note               0xfffffffe: u32   the length of the rest: u32   the cut, 3 bytes   word*
-//! before a section   the digest after it   for each access: its old value if its entry is untouched, and its new value
+//! before a section   the digest after it   in `rollup`, the chain after it
+//!                    for each access: its old value if its entry is untouched, and its new value
 //! before the end     for each branch that is touched: its old root, and its new root
 //! ```
 //!
 //! A key with another cut, or with none, skips a note. Where a note is missing, the leader works out what it would say.
 //! So any batch suits any key. A false note proves nothing false: it fails the batch.
 
+use rayon::prelude::*;
 use tutti_circuit::BatchError;
 use tutti_circuit::batch::{Reader, WORD_BYTES};
 
+use super::Section;
 use crate::cut::memory::{self, Access, Memory};
-use crate::tree::{Place, Tree};
-use crate::{Cut, Payment, PaymentField};
+use crate::tree::Place;
+use crate::{Cut, Rules};
 
 /// The marker and the length.
 pub(super) const START_BYTES: usize = 8;
 pub(super) const EMPTY_BYTES: usize = START_BYTES + 3;
-/// A payment may have a note of its own, with five words, and two branches in the last note.
-pub(super) const BYTES_PER_PAYMENT_MAX: usize = EMPTY_BYTES + 9 * WORD_BYTES;
+
+/// A payment may have a note of its own, with five words and any chain, and two branches in the last note.
+pub(super) fn bytes_per_payment_max<R: Rules>() -> usize {
+    EMPTY_BYTES + (9 + usize::from(R::CARRIES_DOMAIN)) * WORD_BYTES
+}
 
 pub(super) fn name(Cut { height, entries_log2, branch_log2 }: Cut) -> [u8; 3] {
     [height, entries_log2, branch_log2]
 }
 
 /// The packer's side: makes the words of one batch's notes.
-pub(crate) struct Notes<F> {
-    memory: Memory<F>,
+pub(crate) struct Notes<R: Rules> {
+    memory: Memory<R::Field>,
     /// Of each branch.
-    old_roots: Vec<F>,
+    old_roots: Vec<R::Field>,
 }
 
-impl<F: PaymentField> Notes<F> {
-    pub fn new(cut: Cut, tree: &Tree<F>) -> Self {
-        let old_roots = (0..cut.branches()).map(|branch| tree.node(cut.root_of_branch(branch))).collect();
-        Notes { memory: Memory::new(cut), old_roots }
+impl<R: Rules> Notes<R> {
+    /// `node` gives the tree before the batch.
+    pub fn new(cut: Cut, domain: u128, node: impl Fn(Place) -> R::Field) -> Self {
+        let old_roots = (0..cut.branches()).map(|branch| node(cut.root_of_branch(branch))).collect();
+        Notes { memory: Memory::new(cut, domain), old_roots }
     }
 
     pub fn cut(&self) -> Cut {
         self.memory.cut
     }
 
-    /// Those of some sections. `node` gives the tree at each time from their start, and they lie between these `times`.
+    /// Those of some sections. `node` gives the tree at each time from their start.
     pub fn before_sections(
         &mut self,
-        payments: &[Payment<F>],
-        times: &[u32],
-        node: impl Fn(Place, u32) -> F,
-    ) -> Vec<Vec<F>> {
-        let first = self.memory.clock.time;
-        let (accesses, clocks) = self.memory.play(payments, memory::values(self.cut(), payments, node));
-        let words = |&[start, end]: &[u32; 2]| {
-            let mut words = vec![clocks[end as usize / 2 - 1].digest];
-            for time in start..end {
-                let access = accesses.as_flattened()[time as usize];
-                words.extend((access.gap == first + time).then_some(access.old));
+        sections: &[Section<R>],
+        node: impl Fn(Place, u32) -> R::Field,
+    ) -> Vec<Vec<R::Field>> {
+        let moves = sections.par_iter().flat_map_iter(Section::moves).collect::<Vec<_>>();
+        let payments = Vec::from_iter(moves.iter().map(|played| played.operation));
+        let mut time = self.memory.clock.time;
+        let (accesses, clocks) = self.memory.play(&moves, memory::values::<R>(self.cut(), &payments, node));
+        let mut done = 0;
+        let words = |section: &Section<R>| {
+            let own = done..done + section.payments.len();
+            done = own.end;
+            let mut words = vec![clocks[done - 1].digest];
+            words.extend(R::CARRIES_DOMAIN.then_some(clocks[done - 1].chain));
+            for access in accesses[own].as_flattened() {
+                words.extend((access.gap == time).then_some(access.old));
                 words.push(access.new);
+                time += 1;
             }
             words
         };
-        times.array_windows().map(words).collect()
+        sections.iter().map(words).collect()
     }
 
-    pub fn before_end(&self, tree: &Tree<F>) -> Vec<F> {
-        let roots = |branch: usize| [self.old_roots[branch], tree.node(self.cut().root_of_branch(branch))];
+    /// `node` gives the tree after the batch.
+    pub fn before_end(&self, node: impl Fn(Place) -> R::Field) -> Vec<R::Field> {
+        let roots = |branch: usize| [self.old_roots[branch], node(self.cut().root_of_branch(branch))];
         self.memory.touched_branches().flat_map(roots).collect()
     }
 }
 
 /// [`Memory::play`] with no hashing, from the words of the note before a section.
-pub(super) fn play<F: PaymentField>(
-    memory: &mut Memory<F>,
-    payments: &[Payment<F>],
+pub(super) fn play<R: Rules>(
+    memory: &mut Memory<R::Field>,
+    section: &Section<R>,
     mut words: Reader,
-) -> Result<Vec<[Access<F>; 2]>, BatchError> {
-    memory.clock.digest = words.scalar()?;
+) -> Result<Vec<[Access<R::Field>; 2]>, BatchError> {
+    let clock = &mut memory.clock;
+    clock.digest = words.scalar()?;
+    if R::CARRIES_DOMAIN {
+        (clock.chain, clock.slots) = (words.scalar()?, section.range().end);
+        clock.fees = section.payments.iter().map(R::fee).fold(clock.fees, u64::wrapping_add);
+    }
     let mut access = |account| -> Result<_, BatchError> {
-        let old = if memory.has_touched(account) { F::ZERO } else { words.scalar()? };
+        let old = if memory.has_touched(account) { R::Field::default() } else { words.scalar()? };
         Ok(memory.access(account, [old, words.scalar()?]))
     };
-    let accesses = payments.iter().map(|payment| Ok([access(payment.from)?, access(payment.to)?]));
+    let accesses = section.payments.iter().map(R::accounts).map(|[from, to]| Ok([access(from)?, access(to)?]));
     let accesses = accesses.collect::<Result<_, BatchError>>()?;
     words.finish().map(|()| accesses)
 }

@@ -10,15 +10,15 @@ use super::late::{ACCESS_BYTES, put_accesses};
 use super::section::{KEY_WORDS_PER_PAYMENT_MAX, read_records};
 use super::top::Top;
 use super::{CHECKPOINT_BYTES, END, NOTE, PADDING, PLACE_BYTES, SIZES_BYTES, Section, Sizes};
-use super::{binding, end_bytes, header, note, public_inputs, put_checkpoint, read_checkpoint};
+use super::{binding, end_bytes, header, note, public_inputs, put_checkpoint, put_clock, read_checkpoint, start_bytes};
 use crate::cut::memory::Clock;
 use crate::slices::Slices;
-use crate::{Checkpoint, PaymentField, Role};
+use crate::{Checkpoint, DOMAIN_BITS, Design, Role};
 
-pub(crate) struct PaymentsSplitter<F> {
+pub(crate) struct PaymentsSplitter<R: Design> {
     slices: Slices,
     /// If the tree is cut.
-    top: Option<Top<F>>,
+    top: Option<Top<R>>,
     header: Header,
     /// Where the next part starts: a section, padding, a note, or the first checkpoint.
     offset: usize,
@@ -31,7 +31,7 @@ pub(crate) struct PaymentsSplitter<F> {
     /// Whether the last part was a note.
     has_note: bool,
     /// The batch's first checkpoint, and then the one after each section.
-    checkpoints: Vec<Checkpoint<F>>,
+    checkpoints: Vec<Checkpoint<R::Field>>,
     /// The slots of each section.
     sections: Vec<Range<u64>>,
     /// How many slots are filled, and how many of them with padding.
@@ -39,19 +39,19 @@ pub(crate) struct PaymentsSplitter<F> {
     padding: u32,
     /// Each section between its two checkpoints, with its repeated words written out.
     full: Pieces,
-    /// The next sections for `full`, as far as their words. Each starts with room for the state before it.
-    unfinished: Vec<Vec<u8>>,
-    /// Each section without most of its multiproof, if there are plain slices.
+    /// The same without most of each multiproof, if there are plain slices.
     plain: Pieces,
+    /// The next sections for `full` and for `plain`, as far as their words. Each starts with room for the state before it.
+    unfinished: Vec<(Vec<u8>, Option<Vec<u8>>)>,
     /// With blobs and no cut, the record in each slot that is filled, or zero for padding.
     records: Vec<u128>,
     /// With blobs, the point that the batch ends with.
-    point: Option<F>,
+    point: Option<R::Field>,
     /// The inputs of the slices from [`Slices::first_early`] on, as far as they are final.
     inputs: Vec<Bytes>,
 }
 
-impl<F: PaymentField> Splitter<F> for PaymentsSplitter<F> {
+impl<R: Design> Splitter<R::Field> for PaymentsSplitter<R> {
     fn advance(&mut self, body: &[u8]) -> Result<Vec<(SliceId, Bytes)>, BatchError> {
         self.read(body)?;
         let given = self.inputs.len();
@@ -60,7 +60,7 @@ impl<F: PaymentField> Splitter<F> for PaymentsSplitter<F> {
         Ok((first..).zip(self.inputs[given..].iter().cloned()).collect())
     }
 
-    fn finish(mut self: Box<Self>, body: &Bytes) -> Result<Split<F>, BatchError> {
+    fn finish(mut self: Box<Self>, body: &Bytes) -> Result<Split<R::Field>, BatchError> {
         self.header.open(body)?;
         self.read(body)?;
         if !self.has_ended {
@@ -90,11 +90,11 @@ impl<F: PaymentField> Splitter<F> for PaymentsSplitter<F> {
     }
 }
 
-impl<F: PaymentField> PaymentsSplitter<F> {
+impl<R: Design> PaymentsSplitter<R> {
     pub fn new(slices: Slices, chain_id: u64) -> Self {
         PaymentsSplitter {
             top: slices.map().cloned().map(Top::new),
-            header: header::<F>(chain_id, slices.has_blobs()),
+            header: header::<R>(chain_id.into(), slices.has_blobs()),
             slices,
             offset: HEADER_BYTES,
             wanted_bytes: 0,
@@ -140,7 +140,7 @@ impl<F: PaymentField> PaymentsSplitter<F> {
     /// The length of the part that `rest` starts. If `rest` is too short to tell, it is more than `rest` has.
     fn part_bytes(&self, rest: &[u8]) -> Result<usize, BatchError> {
         if self.checkpoints.is_empty() {
-            return Ok(CHECKPOINT_BYTES);
+            return Ok(start_bytes::<R>());
         }
         match Reader::new(rest).u32() {
             Err(_) => return Ok(4),
@@ -150,7 +150,7 @@ impl<F: PaymentField> PaymentsSplitter<F> {
             Ok(_) if rest.len() < SIZES_BYTES => return Ok(SIZES_BYTES),
             Ok(_) => {}
         }
-        let Sizes { payments, body_bytes, words } = Sizes::read(&mut Reader::new(rest))?;
+        let Sizes { payments, body_bytes, words } = Sizes::read::<R>(&mut Reader::new(rest))?;
         self.check_room(payments)?;
         let words_start = SIZES_BYTES + body_bytes + words.div_ceil(8);
         let Some(repeats) = rest.get(SIZES_BYTES + body_bytes..words_start) else { return Ok(words_start) };
@@ -160,9 +160,14 @@ impl<F: PaymentField> PaymentsSplitter<F> {
 
     fn read_part(&mut self, part: &mut Reader, body: &[u8]) -> Result<(), BatchError> {
         if self.checkpoints.is_empty() {
+            let domain = if R::CARRIES_DOMAIN { u128::from_be_bytes(*part.array()?) } else { 0 };
+            if domain >> DOMAIN_BITS != 0 {
+                return Err(malformed(format!("its domain has more than {DOMAIN_BITS} bits")));
+            }
             self.checkpoints.push(read_checkpoint(part)?);
-            self.top.iter_mut().for_each(|top| top.start_at(to_word(self.checkpoints[0].root)));
-            self.full.start = state(self.checkpoints[0], self.top.as_ref().map(Top::clock)).into();
+            self.top.iter_mut().for_each(|top| top.start_at(to_word(self.checkpoints[0].root), domain));
+            self.full.start = state::<R>(self.checkpoints[0], self.top.as_ref().map(Top::clock)).into();
+            self.plain.start = self.full.start.clone();
             return Ok(());
         }
         let marker = part.clone().u32()?;
@@ -204,7 +209,7 @@ impl<F: PaymentField> PaymentsSplitter<F> {
     /// Copies a section from the file's form to the inputs'.
     fn read_section(&mut self, part: &mut Reader, body: &[u8]) -> Result<(), BatchError> {
         let part_end = self.offset + part.rest().len();
-        let Sizes { payments, body_bytes, words } = Sizes::read(part)?;
+        let Sizes { payments, body_bytes, words } = Sizes::read::<R>(part)?;
         let section_body = part.bytes(body_bytes)?;
         let put_start = |piece: &mut Vec<u8>, words: usize| {
             let numbers = [self.filled, self.padding, payments, body_bytes as u32, words as u32];
@@ -239,17 +244,17 @@ impl<F: PaymentField> PaymentsSplitter<F> {
             top.read_section(section, words, self.checkpoints[self.sections.len()].payments_hash)?;
         } else if self.slices.has_blobs() {
             self.records.resize(self.filled as usize, 0);
-            self.records.extend(read_records(payments, section_body)?);
+            self.records.extend(read_records::<R>(payments, section_body)?);
         }
-        if self.slices.has_plain_slices() {
+        let plain = self.slices.has_plain_slices().then(|| {
             let key_words = words.min(payments as usize * KEY_WORDS_PER_PAYMENT_MAX);
-            let mut plain = Vec::new();
+            let mut plain = vec![0; self.full.start.len()];
             put_start(&mut plain, key_words);
             plain.extend(&piece[words_start..][..key_words * WORD_BYTES]);
-            self.plain.pieces.push(plain.into());
-        }
+            plain
+        });
         self.checkpoints.push(read_checkpoint(part)?);
-        self.unfinished.push(piece);
+        self.unfinished.push((piece, plain));
         self.sections.push(self.filled.into()..(self.filled + payments).into());
         self.filled += payments;
         Ok(())
@@ -258,13 +263,18 @@ impl<F: PaymentField> PaymentsSplitter<F> {
     /// Adds what may have needed hashing, which is cheaper for many sections at once: the accesses and the states.
     fn finish_sections(&mut self) {
         let mut played = self.top.as_mut().map(Top::take_played).into_iter().flatten();
-        for mut piece in self.unfinished.drain(..) {
+        for (mut piece, plain) in self.unfinished.drain(..) {
             let done = self.full.pieces.len();
             let (before, (accesses, clock)) = (self.full.join(done..done), played.next().unzip());
-            piece[..before.len()].copy_from_slice(&before);
             put_accesses(&mut piece, accesses.unwrap_or_default().as_flattened());
-            piece.extend(state(self.checkpoints[done + 1], clock));
-            self.full.pieces.push(piece.into());
+            let after = state::<R>(self.checkpoints[done + 1], clock);
+            let finished = |mut piece: Vec<u8>| {
+                piece[..before.len()].copy_from_slice(&before);
+                piece.extend(&after);
+                Bytes::from(piece)
+            };
+            self.full.pieces.push(finished(piece));
+            self.plain.pieces.extend(plain.map(finished));
         }
     }
 
@@ -290,13 +300,10 @@ impl<F: PaymentField> PaymentsSplitter<F> {
 }
 
 /// A checkpoint, and the clock if the tree is cut, as an input has them.
-fn state<F: PaymentField>(checkpoint: Checkpoint<F>, clock: Option<Clock<F>>) -> Vec<u8> {
+fn state<R: Design>(checkpoint: Checkpoint<R::Field>, clock: Option<Clock<R::Field>>) -> Vec<u8> {
     let mut bytes = Vec::new();
     put_checkpoint(&mut bytes, checkpoint);
-    if let Some(clock) = clock {
-        bytes.extend(to_word(clock.digest));
-        bytes.put_u32(clock.time);
-    }
+    clock.into_iter().for_each(|clock| put_clock::<R>(&mut bytes, clock));
     bytes
 }
 

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use rayon::prelude::*;
 use tutti_circuit::batch::{Reader, Word};
 use tutti_circuit::{BatchError, Split};
 
@@ -14,10 +13,9 @@ use super::collector::Collector;
 use super::{Collected, HeadInput, Section, TreeInput, note, public_inputs};
 use crate::cut::Map;
 use crate::cut::memory::{Access, Change, Clock, Memory, Products, Tuples};
-use crate::field::{hash, hash_all};
-use crate::gadgets::{Evaluation, SLOT_STATE};
+use crate::gadgets::{Evaluation, Tally};
 use crate::replay::entry_values;
-use crate::{Checkpoint, DEPTH, PaymentField, tree};
+use crate::{Checkpoint, DEPTH, Design, tree};
 
 /// Sections with no note wait until they span this many slots. Fewer would leave vector lanes empty, and more would leave the cache.
 const WAITING_SLOTS_MAX: u64 = 2048;
@@ -25,9 +23,9 @@ const WAITING_SLOTS_MAX: u64 = 2048;
 /// A section's accesses, and the clock after it.
 pub(super) type Played<F> = (Vec<[Access<F>; 2]>, Clock<F>);
 
-pub(super) struct Top<F> {
+pub(super) struct Top<R: Design> {
     map: Arc<Map>,
-    memory: Memory<F>,
+    memory: Memory<R::Field>,
     /// The words of the note that the next part has, if it has one for this cut.
     note: Option<Vec<u8>>,
     /// By number, the nodes that some multiproof had, or zeros. Only those that stay untouched are of use.
@@ -35,17 +33,17 @@ pub(super) struct Top<F> {
     /// The siblings of the path from the top to the root.
     siblings: Vec<Word>,
     /// The sections with no note that wait to be hashed together, and the payments hash before each.
-    waiting: (Vec<Section<F>>, Vec<F>),
-    played: Vec<Played<F>>,
-    collectors: Vec<Collector<F>>,
-    /// The slots' state at the end of each size that the batch has outgrown.
-    ends: Vec<[F; SLOT_STATE]>,
+    waiting: (Vec<Section<R>>, Vec<R::Field>),
+    played: Vec<Played<R::Field>>,
+    collectors: Vec<Collector<R::Field>>,
+    /// The payments hash and the clock after the last payment of each size that the batch has outgrown.
+    ends: Vec<(R::Field, Clock<R::Field>)>,
 }
 
-impl<F: PaymentField> Top<F> {
+impl<R: Design> Top<R> {
     pub fn new(map: Arc<Map>) -> Self {
         Top {
-            memory: Memory::new(map.cut),
+            memory: Memory::new(map.cut, 0),
             note: None,
             nodes: vec![Word::default(); 2 * map.cut.entries()],
             siblings: vec![Word::default(); DEPTH - map.cut.top_height()],
@@ -57,7 +55,7 @@ impl<F: PaymentField> Top<F> {
         }
     }
 
-    pub fn clock(&self) -> Clock<F> {
+    pub fn clock(&self) -> Clock<R::Field> {
         self.memory.clock
     }
 
@@ -68,15 +66,15 @@ impl<F: PaymentField> Top<F> {
     /// Takes a section, which comes without its `multiproof`, and starts at `payments_hash`.
     pub fn read_section(
         &mut self,
-        mut section: Section<F>,
+        mut section: Section<R>,
         multiproof: Reader,
-        payments_hash: F,
+        payments_hash: R::Field,
     ) -> Result<(), BatchError> {
         self.keep_nodes(&section, multiproof.clone())?;
         if let Some(words) = self.note.take() {
             self.play_waiting();
             let before = self.clock();
-            let accesses = note::play(&mut self.memory, &section.payments, Reader::new(&words))?;
+            let accesses = note::play(&mut self.memory, &section, Reader::new(&words))?;
             self.collect(&section, payments_hash, accesses, [before, self.clock()]);
             return Ok(());
         }
@@ -90,13 +88,14 @@ impl<F: PaymentField> Top<F> {
 
     /// A batch that names an account beyond the entries may be valid under a queue's other keys, so it does not fit these.
     /// One that names an account which does not exist is invalid under any, and it is for a worker to say so.
-    pub fn check_room(&self, section: &Section<F>) -> Result<(), BatchError> {
+    pub fn check_room(&self, section: &Section<R>) -> Result<(), BatchError> {
         let accounts_max = self.map.cut.accounts_max();
-        let is_beyond = |account: &u32| *account >= accounts_max && section.accounts.contains_key(account);
+        let is_beyond = |account: &u32| *account >= accounts_max && section.leaves.contains_key(&R::leaf_of(*account));
         for (slot, payment) in section.range().zip(&section.payments) {
-            if let Some(account) = [payment.from, payment.to].into_iter().find(is_beyond) {
+            if let Some(account) = R::accounts(payment).into_iter().find(is_beyond) {
                 return Err(BatchError::OtherCircuit(format!(
-                    "payment {} names account {account}, and the keys were made with --accounts-max {accounts_max}",
+                    "{} {} names account {account}, and the keys were made with --accounts-max {accounts_max}",
+                    R::NOUN,
                     section.index(slot)
                 )));
             }
@@ -105,7 +104,7 @@ impl<F: PaymentField> Top<F> {
     }
 
     /// What came of each section since the last call.
-    pub fn take_played(&mut self) -> Vec<Played<F>> {
+    pub fn take_played(&mut self) -> Vec<Played<R::Field>> {
         self.play_waiting();
         std::mem::take(&mut self.played)
     }
@@ -116,8 +115,8 @@ impl<F: PaymentField> Top<F> {
             return;
         }
         let values = entry_values(&sections, self.map.cut, |account| self.memory.has_touched(account));
-        let payments = Vec::from_iter(sections.iter().flat_map(|section| &section.payments).copied());
-        let (accesses, clocks) = self.memory.play(&payments, values.into_iter());
+        let moves = Vec::from_iter(sections.iter().flat_map(Section::moves));
+        let (accesses, clocks) = self.memory.play(&moves, values.into_iter());
         let mut start = 0;
         for (section, payments_hash) in sections.iter().zip(payments_hashes) {
             let end = start + section.payments.len();
@@ -129,29 +128,36 @@ impl<F: PaymentField> Top<F> {
     /// Hands a section's accesses to the collectors, given the clock on either side of it.
     fn collect(
         &mut self,
-        section: &Section<F>,
-        payments_hash: F,
-        accesses: Vec<[Access<F>; 2]>,
-        [before, after]: [Clock<F>; 2],
+        section: &Section<R>,
+        payments_hash: R::Field,
+        accesses: Vec<[Access<R::Field>; 2]>,
+        [before, after]: [Clock<R::Field>; 2],
     ) {
         // A size ends inside a section only if the packer did not know the slices.
         while let Some(size) = self.map.sizes.get(self.ends.len()).filter(|size| size.slots < section.range().end) {
             let inside = &section.payments[..size.slots.saturating_sub(section.first) as usize];
-            let payments_hash = inside.iter().fold(payments_hash, |so_far, payment| hash(so_far, payment.data()));
-            self.ends.push(state(payments_hash, before.after(inside, &accesses)));
+            let payments_hash = inside.iter().fold(payments_hash, |so_far, payment| R::hash(so_far, R::data(payment)));
+            let clocks = R::clocks(before, &section.moves()[..inside.len()], &accesses[..inside.len()]);
+            self.ends.push((payments_hash, clocks.last().copied().unwrap_or(before)));
         }
         for (k, ((slot, payment), &accesses)) in (0..).zip(section.range().zip(&section.payments).zip(&accesses)) {
             let slice = self.map.collector_of(slot);
             let collector = &mut self.collectors[(slice - self.map.collectors().start) as usize];
             let place = (slot - self.map.slots(slice).start) as usize;
-            collector.fill(place, Collected { record: payment.record(), accesses }, before.time + 2 * k);
+            let bridge_key = R::bridge_words(payment).map(|[_, key]| key);
+            collector.fill(
+                &self.map,
+                place,
+                Collected { record: R::record(payment), bridge_key, accesses },
+                before.time + 2 * k,
+            );
         }
         self.played.push((accesses, after));
     }
 
-    fn keep_nodes(&mut self, section: &Section<F>, mut multiproof: Reader) -> Result<(), BatchError> {
+    fn keep_nodes(&mut self, section: &Section<R>, mut multiproof: Reader) -> Result<(), BatchError> {
         let (cut_height, top_height) = (usize::from(self.map.cut.height), self.map.cut.top_height());
-        for (height, index) in tree::multiproof(section.accounts.keys().copied()) {
+        for (height, index) in tree::multiproof::<R>(section.leaves.keys().copied()) {
             let word = multiproof.array()?;
             if height >= top_height && index == 1 {
                 self.siblings[height - top_height] = *word;
@@ -165,61 +171,88 @@ impl<F: PaymentField> Top<F> {
     /// The batch's public inputs, and the inputs of the slices that wait for the seal.
     pub fn split(
         mut self,
-        [first, last]: [Checkpoint<F>; 2],
-        point: Option<F>,
+        [first, last]: [Checkpoint<R::Field>; 2],
+        point: Option<R::Field>,
         slots_filled: u32,
-    ) -> Result<Split<F>, BatchError> {
+    ) -> Result<Split<R::Field>, BatchError> {
         let (map, times) = (self.map.clone(), self.sums_of_times());
-        let times_hashes = self.memory.times_hashes(map.time_bits());
-        let mut products = Products::start(self.clock().digest, [first.root, last.root], &times_hashes);
+        let (clock, times_hashes) = (self.clock(), self.memory.times_hashes::<R>(map.time_bits()));
+        let tallies = point.filter(|_| R::HAS_TALLY).map_or(Vec::new(), |point| self.tallies(point));
+        let mut hashed = vec![clock.digest, first.root, last.root];
+        hashed.extend(
+            tallies.last().into_iter().flat_map(|end| [last.payments_hash, first.payments_hash, end.timings_hash]),
+        );
+        hashed.extend(&times_hashes);
+        let mut products = Products::start::<R>(hashed);
         let mut evaluation = point.map(Evaluation::start);
-        let slots_fed = map.sizes[map.size_for(slots_filled.into())].slots;
-        let collectors = self.finish_collectors(&mut products, &mut evaluation, slots_fed);
+        let size = map.size_for(slots_filled.into());
+        let collectors = self.finish_collectors(&mut products, &mut evaluation, &tallies, map.sizes[size].slots);
         let tree_slices = self.tree_slices(&mut products, &times)?;
 
         let mut public_inputs = public_inputs(first, last);
         public_inputs.extend(evaluation.iter().flat_map(|end| [end.point, end.sum, end.count]));
+        public_inputs.extend(
+            tallies.last().into_iter().flat_map(|end| [clock.domain.into(), clock.fees.into(), end.bridge_value]),
+        );
         let mut ends = self.ends.clone();
-        ends.resize(map.sizes.len(), state(last.payments_hash, self.clock()));
+        ends.resize(size + 1, (last.payments_hash, clock));
         let of_branches =
             self.roots_of_branches(&times)?.into_iter().zip(&times[map.cut.branches()..]).zip(times_hashes);
         let branches = of_branches.flat_map(|(([old, new], &times), hash)| [old, new, times.into(), hash]).collect();
         let nodes = (1..map.cut.branches()).map(|number| self.node(number)).collect::<Result<_, _>>()?;
-        let siblings: Vec<F> = Reader::new(self.siblings.as_flattened()).scalars(self.siblings.len())?;
+        let siblings: Vec<R::Field> = Reader::new(self.siblings.as_flattened()).scalars(self.siblings.len())?;
         // The parents on the path are untouched only in an empty batch. Then all that matters is the last, the root.
         let path = siblings.into_iter().flat_map(|sibling| [sibling, first.root]).collect();
-        let head = HeadInput { public_inputs, ends: ends.concat(), branches, nodes, path };
+        let timings_hash = tallies.last().copied().unwrap_or_default().timings_hash;
+        let head = HeadInput { public_inputs, timings_hash, ends, branches, nodes, path };
 
-        let inputs = [head.to_bytes().into()].into_iter().chain(collectors).chain(tree_slices).collect();
+        let inputs = [head.to_bytes::<R>().into()].into_iter().chain(collectors).chain(tree_slices).collect();
         Ok(Split { public_inputs: head.public_inputs, inputs })
     }
 
     /// No multiproof has the top. It is untouched only in an empty batch, and matters only if it is the root.
-    pub fn start_at(&mut self, root: Word) {
+    pub fn start_at(&mut self, root: Word, domain: u128) {
         self.nodes[1] = root;
+        self.memory.clock.domain = domain;
+    }
+
+    /// The tally before each collector, and after the last.
+    fn tallies(&self, point: R::Field) -> Vec<Tally<R::Field>> {
+        let mut tallies = vec![Tally::default()];
+        for (k, collector) in self.collectors.iter().enumerate() {
+            tallies.push(collector.tally::<R>(&self.map, point, tallies[k]));
+        }
+        tallies
     }
 
     fn finish_collectors(
         &mut self,
-        products: &mut Products<F>,
-        evaluation: &mut Option<Evaluation<F>>,
+        products: &mut Products<R::Field>,
+        evaluation: &mut Option<Evaluation<R::Field>>,
+        tallies: &[Tally<R::Field>],
         fed: u64,
     ) -> Vec<Bytes> {
-        let mut time = 0;
-        let input = |(slice, collector): (_, Collector<F>)| {
+        let (mut time, mut tallies) = (0, tallies.iter());
+        let input = |(slice, collector): (_, Collector<R::Field>)| {
             let (slots, before) = (self.map.slots(slice), time);
             time += 2 * collector.payments();
-            collector.finish(products, evaluation, before, (fed.clamp(slots.start, slots.end) - slots.start) as u32)
+            collector.finish(
+                products,
+                evaluation,
+                tallies.next(),
+                before,
+                (fed.clamp(slots.start, slots.end) - slots.start) as u32,
+            )
         };
         self.map.collectors().zip(self.collectors.drain(..)).map(input).collect()
     }
 
-    fn tree_slices(&self, products: &mut Products<F>, times: &[u64]) -> Result<Vec<Bytes>, BatchError> {
+    fn tree_slices(&self, products: &mut Products<R::Field>, times: &[u64]) -> Result<Vec<Bytes>, BatchError> {
         let per_branch = self.map.cut.entries_per_branch();
         let input = |slice| {
             let branches = self.map.branches(slice);
             let entries = branches.start * per_branch..branches.end * per_branch;
-            let entering = [&products.carried()[..], &[F::from(entries.start as u64)]].concat();
+            let entering = [&products.carried()[..], &[R::Field::from(entries.start as u64)]].concat();
             let mut tuples = Tuples::default();
             for entry in entries.filter(|&entry| times[self.map.cut.entries() + entry] > 0) {
                 tuples.push_change(entry as u32, self.memory.entries[entry]);
@@ -232,7 +265,7 @@ impl<F: PaymentField> Top<F> {
     }
 
     /// One of [`TreeInput::branches`].
-    fn branch(&self, branch: usize, times: &[u64]) -> Result<Vec<(usize, Change<F>)>, BatchError> {
+    fn branch(&self, branch: usize, times: &[u64]) -> Result<Vec<(usize, Change<R::Field>)>, BatchError> {
         let cut = self.map.cut;
         let mut nodes = Vec::new();
         for in_branch in 1..2 * cut.entries_per_branch() {
@@ -248,10 +281,10 @@ impl<F: PaymentField> Top<F> {
     }
 
     /// The old root and the new of each branch.
-    fn roots_of_branches(&self, times: &[u64]) -> Result<Vec<[F; 2]>, BatchError> {
+    fn roots_of_branches(&self, times: &[u64]) -> Result<Vec<[R::Field; 2]>, BatchError> {
         let cut = self.map.cut;
         // The level of `width` nodes, given those that are touched.
-        let level = |width: usize, touched: &[F]| -> Result<Vec<[F; 2]>, BatchError> {
+        let level = |width: usize, touched: &[R::Field]| -> Result<Vec<[R::Field; 2]>, BatchError> {
             let mut touched = touched.as_chunks().0.iter();
             let node = |number: usize| match times[number] {
                 0 => self.node(number).map(|value| [value; 2]),
@@ -271,8 +304,9 @@ impl<F: PaymentField> Top<F> {
         while nodes.len() > cut.branches() {
             let width = nodes.len() / 2;
             let touched = nodes.as_chunks().0.iter().zip(&times[width..]).filter(|&(_, &times)| times > 0);
-            let children = Vec::from_iter(touched.flat_map(|([left, right], _)| [0, 1].map(|k| (left[k], right[k]))));
-            nodes = level(width, &hash_all(children.into_par_iter()))?;
+            let (left, right): (Vec<_>, Vec<_>) =
+                touched.flat_map(|([left, right], _)| [0, 1].map(|k| (left[k], right[k]))).unzip();
+            nodes = level(width, &R::hash_columns(&left, &right))?;
         }
         Ok(nodes)
     }
@@ -287,11 +321,7 @@ impl<F: PaymentField> Top<F> {
         times
     }
 
-    fn node(&self, number: usize) -> Result<F, BatchError> {
+    fn node(&self, number: usize) -> Result<R::Field, BatchError> {
         Reader::new(&self.nodes[number]).scalar()
     }
-}
-
-fn state<F: PaymentField>(payments_hash: F, Clock { digest, time }: Clock<F>) -> [F; SLOT_STATE] {
-    [payments_hash, digest, time.into()]
 }

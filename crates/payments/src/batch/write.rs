@@ -6,24 +6,27 @@ use rustc_hash::FxBuildHasher;
 use tutti_circuit::batch::{Output, to_word};
 
 use super::{END, NOTE, PADDING, Section, header, note, put_checkpoint};
-use crate::{Checkpoint, Cut, PaymentField};
+use crate::{Checkpoint, Cut, Rules};
 
-pub(crate) struct Writer<F> {
+pub(crate) struct Writer<R: Rules> {
     output: Output,
     /// Where each word first stands in the file. A plain table would scatter a million words over memory.
-    offsets: IndexMap<F, u32, FxBuildHasher>,
+    offsets: IndexMap<R::Field, u32, FxBuildHasher>,
     /// After each section, how many slots are filled, and how long the file is.
     pub section_ends: Vec<(u64, usize)>,
 }
 
-impl<F: PaymentField> Writer<F> {
-    pub fn new(chain_id: u64, blobs: bool, first: Checkpoint<F>) -> Self {
-        let mut output = Output::new(&header::<F>(chain_id, blobs));
+impl<R: Rules> Writer<R> {
+    pub fn new(domain: u128, blobs: bool, first: Checkpoint<R::Field>) -> Self {
+        let mut output = Output::new(&header::<R>(domain, blobs));
+        if R::CARRIES_DOMAIN {
+            output.unsent.put_u128(domain);
+        }
         put_checkpoint(&mut output.unsent, first);
         Writer { output, offsets: IndexMap::default(), section_ends: Vec::new() }
     }
 
-    pub fn put_section(&mut self, section: &Section<F>, end: Checkpoint<F>) {
+    pub fn put_section(&mut self, section: &Section<R>, end: Checkpoint<R::Field>) {
         let (sent_bytes, file) = (self.output.sent_bytes(), &mut self.output.unsent);
         let (body, words) = section.encode();
         [section.payments.len(), body.len(), words.len()].into_iter().for_each(|size| file.put_u32(size as u32));
@@ -43,7 +46,7 @@ impl<F: PaymentField> Writer<F> {
         self.section_ends.push((section.range().end, sent_bytes + file.len()));
     }
 
-    pub fn put_note(&mut self, cut: Cut, words: Vec<F>) {
+    pub fn put_note(&mut self, cut: Cut, words: Vec<R::Field>) {
         let note = Vec::from_iter(note::name(cut).into_iter().chain(words.into_iter().flat_map(to_word)));
         self.output.unsent.put_u32(NOTE);
         self.output.unsent.put_u32(note.len() as u32);
@@ -56,7 +59,7 @@ impl<F: PaymentField> Writer<F> {
     }
 
     /// Ends the batch, and gives the rest of its bytes. A batch has a `point` if it has blobs.
-    pub fn finish(&mut self, point: Option<F>) -> Bytes {
+    pub fn finish(&mut self, point: Option<R::Field>) -> Bytes {
         self.output.unsent.put_u32(END);
         if let Some(point) = point {
             self.output.unsent.extend(to_word(point));

@@ -2,10 +2,10 @@
 
 use tutti_circuit::PLAIN_SLICE_COST;
 
-use super::map::{Counts, time_bits};
+use super::map::{Counts, time_bits, whole_steps};
 use super::{Cut, ENTRIES_LOG2_MAX};
 use crate::gadgets::{Checked, Rows};
-use crate::{Arrangement, DEPTH, Params, ParamsError, PaymentField, Payments};
+use crate::{Arrangement, DEPTH, Design, Params, ParamsError, Payments};
 
 /// Below this capacity a cut saves a few slices at best, and adds three that wait for the seal.
 const CAPACITY_MIN: u32 = 256;
@@ -17,26 +17,26 @@ const LATE_SLICE_WEIGHT: f32 = 1.5;
 impl Params {
     /// The same, with the cut that makes batches cheapest, if payments name no account from `accounts_max` on.
     /// A tiny capacity gets no cut, unless it has several sizes.
-    pub fn with_best_cut<F: PaymentField>(self, accounts_max: Option<u32>) -> Result<Self, ParamsError> {
+    pub fn with_best_cut<R: Design>(self, accounts_max: Option<u32>) -> Result<Self, ParamsError> {
         let accounts = accounts_max.unwrap_or(1 << DEPTH);
         if !(1..=1 << DEPTH).contains(&accounts) {
             return Err(ParamsError::Accounts { accounts });
         }
-        self.check::<F>()?;
+        self.check::<R>()?;
         let uncut = Params { cut: None, ..self };
-        let arrangement = (self.sizes == 1).then(|| Arrangement::choose::<F>(uncut));
+        let arrangement = (self.sizes == 1 && !R::HAS_TALLY).then(|| Arrangement::choose::<R::Field>(uncut));
         if arrangement.is_some_and(|arrangement| arrangement.capacity < CAPACITY_MIN) {
             return Ok(uncut);
         }
         let depth = accounts.next_power_of_two().ilog2().max(2) as u8;
-        let search = Search { params: self, depth, rows: Rows::<F>::new(self.chain_id, self.blobs) };
+        let search = Search { params: self, depth, rows: Rows::<R>::new(self) };
         let capacity = self.capacity.unwrap_or_else(|| search.capacity_max());
         let Some(best) = search.best(capacity) else { return Ok(uncut) };
         let is_as_good = |other: Arrangement| {
             other.capacity > capacity
                 || (other.capacity == capacity && (other.cost() <= best.cost || best.slices_missing > 0))
         };
-        if arrangement.is_some_and(is_as_good) && Payments::<F>::new(uncut).is_ok() {
+        if arrangement.is_some_and(is_as_good) && Payments::<R>::new(uncut).is_ok() {
             return Ok(uncut);
         }
         let Candidate { cut, counts: Counts { per_slice, per_plain, .. }, .. } = best;
@@ -45,11 +45,11 @@ impl Params {
     }
 }
 
-struct Search<F> {
+struct Search<R> {
     params: Params,
     /// The entries must cover `2^depth` accounts.
     depth: u8,
-    rows: Rows<F>,
+    rows: Rows<R>,
 }
 
 struct Candidate {
@@ -60,11 +60,11 @@ struct Candidate {
     cost: f32,
 }
 
-impl<F: PaymentField> Search<F> {
+impl<R: Design> Search<R> {
     /// The most payments that fit in the slices, and at least one for each size.
     fn capacity_max(&self) -> u32 {
         let fits = |capacity| {
-            capacity <= self.params.sizes
+            capacity <= self.params.sizes * R::SLOTS_PER_STEP
                 || (capacity <= self.params.capacity_max()
                     && self.best(capacity).is_some_and(|best| best.slices_missing == 0))
         };
@@ -91,14 +91,17 @@ impl<F: PaymentField> Search<F> {
     /// `None` if some step does not fit in a slice.
     fn weigh(&self, capacity: u32, cut: Cut, checked: Checked) -> Option<Candidate> {
         let Params { rows_log2, slices, sizes, .. } = self.params;
-        let slots_max = self.rows.slot(cut, time_bits(capacity), checked).count_max(rows_log2)?;
+        let slots_max = self.rows.slot(cut, time_bits(capacity), checked).count_max(rows_log2)? * R::SLOTS_PER_STEP;
         let per_slice = self.params.per_slice.unwrap_or(slots_max).min(capacity / sizes);
+        let per_slice = whole_steps::<R>(per_slice).max(R::SLOTS_PER_STEP);
         if per_slice > slots_max {
             return None;
         }
         let counts = Counts::new(&self.rows, self.params, cut, [capacity, per_slice], checked)?;
         let cost_of = |[hash, plain]: [u64; 2]| hash as f32 + plain as f32 * PLAIN_SLICE_COST;
-        let late = LATE_SLICE_WEIGHT * cost_of([1 + counts.tree_slices, counts.collectors].map(u64::from));
+        let plain_collectors = if R::HAS_TALLY { 0 } else { counts.collectors };
+        let late =
+            LATE_SLICE_WEIGHT * cost_of([counts.late_slices() - plain_collectors, plain_collectors].map(u64::from));
         let bands = counts.bands().zip((1..=sizes).rev());
         let early: f32 =
             bands.map(|(band, sizes_with_it)| cost_of(counts.slices_in(&band)) * sizes_with_it as f32).sum();

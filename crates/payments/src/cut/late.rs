@@ -7,9 +7,10 @@ use tutti_circuit::{NoWitness, Shape, SliceId, Steps, Variable, Witness};
 
 use super::Map;
 use super::memory::Access;
-use crate::PaymentField;
 use crate::batch::{Collected, CollectorInput, HeadInput, TreeInput};
-use crate::gadgets::{BranchInputs, Head, branch_step, collector_step, head_step};
+use crate::design::slot_state;
+use crate::gadgets::{BranchInputs, Head, branch_step, collector_step, head_step, timing};
+use crate::{Design, PaymentField};
 
 pub(crate) struct LateSlices<F> {
     pub head: (Steps<F>, Head),
@@ -21,27 +22,36 @@ pub(crate) struct LateSlices<F> {
 
 impl<F: PaymentField> LateSlices<F> {
     /// Builds the steps, which the map has room for.
-    pub fn new(map: &Map, padding: [Access<F>; 2]) -> Self {
-        let (head, head_variables) = head_step(map.cut, map.counts.sizes, map.blobs);
-        let (branch, branch_inputs) = branch_step(map.cut, map.time_bits());
+    pub fn new<R: Design<Field = F>>(map: &Map, padding: [Access<F>; 2]) -> Self {
+        let (head, head_variables) = head_step::<R>(map.cut, map.counts.sizes, map.blobs);
+        let (branch, branch_inputs) = branch_step::<R>(map.cut, map.time_bits());
         LateSlices {
             head: (Steps::new(head, 1), head_variables),
-            collector: Steps::new(collector_step(map.counts.per_slice, map.blobs), map.counts.steps_per_collector()),
+            collector: Steps::new(
+                collector_step::<R>(map.counts.per_slice, map.blobs, map.time_bits()),
+                map.counts.steps_per_collector(),
+            ),
             tree: (Steps::new(branch, map.branches_per_slice() as u32), branch_inputs),
             padding,
         }
     }
 
-    pub fn head_witness(&self, map: &Map, shape: Shape, input: &[u8]) -> Result<Witness<F>, NoWitness> {
-        let ((steps, head), input) = (&self.head, HeadInput::<F>::read(map, shape, input)?);
+    pub fn head_witness<R: Design<Field = F>>(
+        &self,
+        map: &Map,
+        shape: Shape,
+        input: &[u8],
+    ) -> Result<Witness<F>, NoWitness> {
+        let ((steps, head), input) = (&self.head, HeadInput::read::<R>(map, shape, input)?);
         let mut witness = steps.blank(&input.public_inputs);
         let values = steps.values_mut(&mut witness).next().expect("the head is one step");
         set(values, &head.claimed_roots, [input.public_inputs[0], input.public_inputs[2]]);
         set(values, head.branches.as_flattened(), input.branches);
         set(values, &head.nodes[1..], input.nodes);
         set(values, head.path.as_flattened(), input.path);
-        // The sizes above the batch's own end as the batch does. So this witness serves for any size that fits.
-        for ([exit, back], end) in head.switchboard.iter().zip(input.ends.chunks(head.end.len())) {
+        set(values, &head.hashed, [input.public_inputs[1], input.timings_hash]);
+        for (([exit, back], size), (payments_hash, clock)) in head.switchboard.iter().zip(&map.sizes).zip(input.ends) {
+            let end = Vec::from_iter(slot_state::<R>(payments_hash, R::pad(clock, size.slots)));
             [exit, back, &head.end].into_iter().for_each(|ports| set(values, ports, end.iter().copied()));
         }
         steps.run(&mut witness, &[])?;
@@ -50,13 +60,19 @@ impl<F: PaymentField> LateSlices<F> {
 
     pub fn collector_witness(&self, map: &Map, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
         let (steps, slots) = (&self.collector, map.slots(slice));
-        let input = CollectorInput::read(steps.step().state_in.len(), slots.end - slots.start, input)?;
+        let input = CollectorInput::read(map, steps.step().state_in.len(), slots.end - slots.start, input)?;
         let mut time = input.time;
         let mut shared = Vec::new();
         for slot in input.slots.into_iter().chain(std::iter::repeat(None)).take(input.slots_fed) {
-            let Collected { record, accesses } = slot.unwrap_or(Collected { record: 0, accesses: self.padding });
+            let padding = Collected { record: 0, bridge_key: None, accesses: self.padding };
+            let Collected { record, bridge_key, accesses } = slot.unwrap_or(padding);
             shared.push(F::from(slot.is_some()));
             shared.extend(map.blobs.then(|| F::from(record)));
+            if map.has_tally {
+                let timing =
+                    if slot.is_some() { timing(accesses.map(|access| access.gap), map.time_bits()) } else { 0 };
+                shared.extend([timing.into(), bridge_key.is_some().into(), bridge_key.unwrap_or_default()]);
+            }
             shared.extend(Access::tuples(accesses, time).as_flattened());
             time = time.wrapping_add(2 * u32::from(slot.is_some()));
         }

@@ -4,15 +4,20 @@
 //! Only the links of the head and of the collectors depend on the size, so every size shares the other slices' keys.
 
 use std::collections::HashSet;
+use std::ops::Range;
 
-use tutti_circuit::{Layout, Port, SliceId, Steps, Variable};
+use tutti_circuit::{Layout, Port, Ports, SliceId, Steps, Variable};
 
 use super::{LateSlices, Map, Role};
-use crate::PaymentField;
-use crate::gadgets::{Head, SLOT_STATE, TUPLE_VALUES};
+use crate::gadgets::{Head, TUPLE_VALUES};
 use crate::layout::Kind;
+use crate::{Design, PaymentField};
 
 const HEAD: SliceId = 0;
+/// Where the [slots' state](crate::design::slot_state) has the values that are public.
+const PAYMENTS_HASH: usize = 0;
+const FEES: usize = 4;
+const DOMAIN: usize = 5;
 
 type Cycle = Vec<Port>;
 
@@ -25,10 +30,12 @@ pub(crate) struct CutKinds<F> {
     plain: Option<Kind<F>>,
     /// Where the variables of the head's one step start, among those of its slice.
     head_offset: Variable,
+    /// How many values a slot shares with its plain slice, and which of them are multipliers.
+    claim: (usize, Range<usize>),
 }
 
 impl<F: PaymentField> CutKinds<F> {
-    pub fn new(late: &LateSlices<F>, slots: &Steps<F>, plain: Option<&Steps<F>>) -> Self {
+    pub fn new<R: Design<Field = F>>(late: &LateSlices<F>, slots: &Steps<F>, plain: Option<&R::Plain>) -> Self {
         let head = Kind::new(&late.head.0);
         CutKinds {
             head_offset: head.ports.shared[0][0] - late.head.0.step().shared[0],
@@ -36,7 +43,8 @@ impl<F: PaymentField> CutKinds<F> {
             collector: Kind::new(&late.collector),
             tree: Kind::new(&late.tree.0),
             slots: Kind::new(slots),
-            plain: plain.map(Kind::new),
+            plain: plain.map(R::lay_out_plain).map(Kind::of),
+            claim: (if plain.is_some() { R::CLAIM_VALUES } else { 0 }, R::MULTIPLIERS),
         }
     }
 
@@ -99,7 +107,10 @@ impl<F: PaymentField> Wiring<'_, F> {
                 cycles.extend([slots.start, slots.end].into_iter().flat_map(|slot| self.state_before(slot)));
                 cycles.extend(slots.flat_map(|slot| self.claim(slot).into_iter().chain(self.collected(slot))));
             }
-            Role::Signatures => cycles.extend(slots.flat_map(|slot| self.claim(slot))),
+            Role::Signatures => {
+                cycles.push(self.unfed_places(slice, (slots.end - slots.start) as usize));
+                cycles.extend(slots.flat_map(|slot| self.claim(slot)));
+            }
         }
         cycles.retain(|cycle| cycle.len() > 1);
         cycles
@@ -114,32 +125,43 @@ impl<F: PaymentField> Wiring<'_, F> {
     /// Carries the slots' state to a slot that starts a slice, or to the end of this size.
     ///
     /// Where some size ends, the slice before links to that size's exit, and the slice after to its return.
-    fn state_before(&self, slot: u64) -> [Cycle; SLOT_STATE] {
+    fn state_before(&self, slot: u64) -> Vec<Cycle> {
         let ports = &self.kinds.slots.ports;
-        let [digest, time] = self.head.first_clock.map(|variable| self.in_head(variable));
         let ending = self.map.sizes.iter().position(|size| size.slots == slot);
-        std::array::from_fn(|k| {
+        let cycle = |k: usize| {
             let entering = || (self.map.slice_of(slot), ports.entering[k]);
             if slot == 0 {
-                return vec![[self.public(1), digest, time][k], entering()];
+                return match k {
+                    PAYMENTS_HASH => {
+                        let hashed = self.head.hashed.first().map(|&variable| self.in_head(variable));
+                        [self.public(1), entering()].into_iter().chain(hashed).collect()
+                    }
+                    DOMAIN => vec![self.public(7), entering()],
+                    _ => vec![self.in_head(self.head.first_clock[k - 1]), entering()],
+                };
             }
             let leaving = (self.map.slice_of(slot - 1), ports.leaving[k]);
             let Some(size) = ending else { return vec![leaving, entering()] };
-            let [exit, back] = self.head.switchboard[size].map(|ports| self.in_head(ports[k]));
+            let [exit, back] = self.head.switchboard[size].each_ref().map(|ports| self.in_head(ports[k]));
             if size < self.size {
                 return vec![leaving, exit, entering(), back];
             }
-            let new_payments_hash = (k == 0).then(|| self.public(3));
-            [leaving, exit, self.in_head(self.head.end[k])].into_iter().chain(new_payments_hash).collect()
-        })
+            let public = match k {
+                PAYMENTS_HASH => Some(self.public(3)),
+                FEES => Some(self.public(8)),
+                _ => None,
+            };
+            [leaving, exit, self.in_head(self.head.end[k])].into_iter().chain(public).collect()
+        };
+        (0..ports.entering.len()).map(cycle).collect()
     }
 
     /// Carries the challenge and the products from the head through the collectors and the tree slices, the entries'
-    /// numbers through the tree slices, and the blobs' evaluation through the collectors.
+    /// numbers through the tree slices, and the blobs' evaluation and any tally through the collectors.
     fn carried_after_the_seal(&self) -> Vec<Cycle> {
         let mut cycles = Vec::new();
         // Gives the ports that have the value at the end, which are no cycle yet.
-        let mut carry = |k: usize, first: Port, slices: std::ops::Range<SliceId>| {
+        let mut carry = |k: usize, first: Port, slices: Range<SliceId>| {
             let mut equal = vec![first];
             for slice in slices {
                 let ports = &self.kinds.of(self.map.role(slice)).ports;
@@ -163,6 +185,13 @@ impl<F: PaymentField> Wiring<'_, F> {
             });
             ends.extend([[sum, vec![self.public(5)]].concat(), [count, vec![self.public(6)]].concat()]);
         }
+        if self.map.has_tally {
+            let first = products.len() + 1 + self.head.evaluation.len();
+            let results = [self.in_head(self.head.hashed[1]), self.public(9)];
+            for (k, (&start, result)) in (first..).zip(self.head.tally.iter().zip(results)) {
+                ends.push([carry(k, self.in_head(start), collectors.clone()), vec![result]].concat());
+            }
+        }
         cycles.extend(ends);
         cycles
     }
@@ -182,8 +211,18 @@ impl<F: PaymentField> Wiring<'_, F> {
 
     /// A collector's rows that no slot of this size feeds must be padding, and have no record.
     fn unfed_slots(&self, slice: SliceId, fed: usize) -> Cycle {
-        let slots = self.kinds.collector.ports.shared.iter().flat_map(|step| step.chunks(self.collected_values()));
+        let slots = self.kinds.collector.ports.shared.iter().flat_map(|step| step.chunks(self.map.collected_values()));
         self.zeros(slice, slots.skip(fed).flat_map(|ports| &ports[..ports.len() - TUPLE_VALUES]).copied())
+    }
+
+    /// A plain slice's places that no slot feeds must add nothing to its sum, or they could cancel a forgery.
+    fn unfed_places(&self, slice: SliceId, fed: usize) -> Cycle {
+        let (values, multipliers) = self.kinds.claim.clone();
+        if multipliers.is_empty() {
+            return Cycle::new();
+        }
+        let places = self.kinds.of(Role::Signatures).ports.shared.iter().flat_map(|step| step.chunks(values));
+        self.zeros(slice, places.skip(fed).flat_map(|ports| &ports[multipliers.clone()]).copied())
     }
 
     /// In any slice but the head, the gate of a public input's row holds its variable at zero.
@@ -194,27 +233,24 @@ impl<F: PaymentField> Wiring<'_, F> {
 
     /// Ties a slot to its collector.
     fn collected(&self, slot: u64) -> Vec<Cycle> {
-        let (collector, per_step) = (self.map.collector_of(slot), self.map.counts.per_slice as usize);
-        let place = (slot - self.map.slots(collector).start) as usize;
-        let theirs = &self.kinds.collector.ports.shared[place / per_step][place % per_step * self.collected_values()..];
-        pairs((self.map.slice_of(slot), self.shared_by(slot).1), (collector, &theirs[..self.collected_values()]))
+        let collector = self.map.collector_of(slot);
+        let theirs =
+            nth(&self.kinds.collector.ports, self.map.collected_values(), slot - self.map.slots(collector).start);
+        pairs((self.map.slice_of(slot), self.shared_by(slot).1), (collector, theirs))
     }
 
     /// Ties a slot to the plain slice that checks its signature, if there is one.
     fn claim(&self, slot: u64) -> Vec<Cycle> {
         let Some(plain) = self.map.plain_slice_of(slot) else { return Vec::new() };
-        let theirs = &self.kinds.of(Role::Signatures).ports.shared[(slot - self.map.slots(plain).start) as usize];
+        let theirs =
+            nth(&self.kinds.of(Role::Signatures).ports, self.kinds.claim.0, slot - self.map.slots(plain).start);
         pairs((self.map.slice_of(slot), self.shared_by(slot).0), (plain, theirs))
     }
 
     /// A slot's ports in its own slice: those for a plain slice, and those for a collector.
     fn shared_by(&self, slot: u64) -> (&[Variable], &[Variable]) {
-        let shared = &self.kinds.slots.ports.shared[(slot % u64::from(self.map.counts.per_slice)) as usize];
-        shared.split_at(shared.len() - self.collected_values())
-    }
-
-    fn collected_values(&self) -> usize {
-        1 + usize::from(self.map.blobs) + TUPLE_VALUES
+        let (claim, place) = (self.kinds.claim.0, slot % u64::from(self.map.counts.per_slice));
+        nth(&self.kinds.slots.ports, claim + self.map.collected_values(), place).split_at(claim)
     }
 
     fn public(&self, index: usize) -> Port {
@@ -224,6 +260,12 @@ impl<F: PaymentField> Wiring<'_, F> {
     fn in_head(&self, variable: Variable) -> Port {
         (HEAD, self.kinds.head_offset + variable)
     }
+}
+
+/// The ports of a slice's slot at this place, if each slot shares so many values. A step may have several slots.
+fn nth(ports: &Ports, values: usize, place: u64) -> &[Variable] {
+    let (place, per_step) = (place as usize, ports.shared[0].len() / values);
+    &ports.shared[place / per_step][place % per_step * values..][..values]
 }
 
 fn pairs((slice, own): (SliceId, &[Variable]), (other, theirs): (SliceId, &[Variable])) -> Vec<Cycle> {

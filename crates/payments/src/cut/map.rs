@@ -13,8 +13,8 @@ use std::ops::Range;
 use tutti_circuit::{Footprint, RareSlices, Shape, SliceId};
 
 use super::Cut;
-use crate::gadgets::{Checked, Rows, SLOT_STATE, TUPLE_VALUES};
-use crate::{Params, PaymentField};
+use crate::gadgets::{Checked, Rows, collected_values};
+use crate::{Design, Params};
 
 /// What a slice proves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,8 +46,8 @@ pub(crate) struct Counts {
 
 impl Counts {
     /// `None` if the head, or a step of a collector, a tree slice or a plain slice, does not fit in a slice.
-    pub fn new<F: PaymentField>(
-        rows: &Rows<F>,
+    pub fn new<R: Design>(
+        rows: &Rows<R>,
         params: Params,
         cut: Cut,
         [capacity, per_slice]: [u32; 2],
@@ -61,9 +61,13 @@ impl Counts {
             per_slice,
             per_plain: match checked {
                 Checked::InTheSlot => None,
-                Checked::InAPlainSlice => Some(rows.signature.count_max(rows_log2)?),
+                Checked::InAPlainSlice => {
+                    Some(whole_steps::<R>(rows.signature.count_max(rows_log2)?)).filter(|&places| places > 0)?.into()
+                }
             },
-            collectors: capacity.div_ceil(per_slice).div_ceil(rows.collector(per_slice).count_max(rows_log2)?),
+            collectors: capacity
+                .div_ceil(per_slice)
+                .div_ceil(rows.collector(per_slice, time_bits(capacity)).count_max(rows_log2)?),
             tree_slices: (cut.branches() as u32).div_ceil(rows.branch(cut, time_bits(capacity)).count_max(rows_log2)?),
         })
     }
@@ -101,6 +105,11 @@ impl Counts {
     }
 }
 
+/// Rounds a count of slots down to whole steps.
+pub(crate) fn whole_steps<R: Design>(slots: u32) -> u32 {
+    slots - slots % R::SLOTS_PER_STEP
+}
+
 /// Enough bits for the time of a full batch's last access.
 pub(crate) fn time_bits(capacity: u32) -> u32 {
     capacity.ilog2() + 2
@@ -112,6 +121,7 @@ pub(crate) struct Map {
     pub cut: Cut,
     pub counts: Counts,
     pub blobs: bool,
+    pub has_tally: bool,
     /// From the smallest.
     pub sizes: Vec<Extent>,
     /// Each slice's role, and the slots that it has rows for.
@@ -128,7 +138,7 @@ pub(crate) struct Extent {
 }
 
 impl Map {
-    pub fn new(cut: Cut, counts: Counts, blobs: bool) -> Self {
+    pub fn new<R: Design>(cut: Cut, counts: Counts, blobs: bool) -> Self {
         let runs = |role, slots: Range<u64>, each: u32| {
             slots.clone().step_by(each as usize).map(move |start| (role, start..slots.end.min(start + u64::from(each))))
         };
@@ -148,31 +158,44 @@ impl Map {
             sizes.push(Extent { slots: slots.end, active: slices.len() as u32 });
         }
         let all = |wanted| (0..).zip(&slices).filter(|(_, (role, _))| *role == wanted).map(|(id, _)| id).collect();
-        Map { cut, counts, blobs, sizes, with_slots: all(Role::Slots), plain: all(Role::Signatures), slices }
+        Map {
+            cut,
+            counts,
+            blobs,
+            has_tally: R::HAS_TALLY,
+            sizes,
+            with_slots: all(Role::Slots),
+            plain: all(Role::Signatures),
+            slices,
+        }
     }
 
     /// Bounds that need no rows to be built.
-    pub fn footprint(&self, shape: &Shape) -> Footprint {
-        /// No slice has more links for its public inputs, its constants and the values that it carries.
-        const OTHER_LINKS: u32 = 32;
-        const CLAIM_LINKS: u32 = 5;
+    pub fn footprint<R: Design>(&self, shape: &Shape) -> Footprint {
         const BRANCH_LINKS: u32 = 4;
-        /// What a slot shares with its collector. A collector's step has as many variables that are in no row.
-        const COLLECTED: u32 = 2 + TUPLE_VALUES as u32;
+        // No slice has more links for its public inputs, its constants and the values that it carries.
+        let other_links = if R::HAS_TALLY { 48 } else { 32 };
+        // A collector's step has as many variables that are in no row as a slot shares with it.
+        let (claim, collected) = (R::CLAIM_VALUES as u32, collected_values(true, R::HAS_TALLY) as u32);
         let Counts { sizes, per_slice, per_plain, collectors, .. } = self.counts;
         let (typical, steps) = (Footprint::typical(shape), self.counts.steps_per_collector());
-        let of_head = self.cut.branches() as u32 * BRANCH_LINKS + 2 * SLOT_STATE as u32 * sizes + OTHER_LINKS;
-        let of_collector = steps * per_slice * COLLECTED + OTHER_LINKS;
-        let of_payments = (per_slice * (CLAIM_LINKS + COLLECTED)).max(per_plain.unwrap_or(0) * CLAIM_LINKS);
+        let of_head = self.cut.branches() as u32 * BRANCH_LINKS + 2 * R::SLOT_STATE as u32 * sizes + other_links;
+        let of_collector = steps * per_slice * collected + other_links;
+        let of_payments = (per_slice * (claim + collected)).max(per_plain.unwrap_or(0) * claim);
         Footprint {
             // The tree slices' template and the head's count as if they were common.
             templates: 3 + u32::from(per_plain.is_some()),
             // An entry and a node have a few more variables than their several hundred rows.
-            variables: typical.variables + (typical.variables / 64).max(steps * COLLECTED),
-            links: of_payments.max(self.branches_per_slice() as u32 * BRANCH_LINKS) + OTHER_LINKS,
+            variables: typical.variables + (typical.variables / 64).max(steps * collected),
+            links: of_payments.max(self.branches_per_slice() as u32 * BRANCH_LINKS) + other_links,
             rare: Some(RareSlices { links: collectors.saturating_mul(of_collector).saturating_add(of_head) }),
             ..typical
         }
+    }
+
+    /// How many values a slot shares with its collector.
+    pub fn collected_values(&self) -> usize {
+        collected_values(self.blobs, self.has_tally)
     }
 
     pub fn time_bits(&self) -> u32 {

@@ -7,10 +7,10 @@ use rustc_hash::FxHashMap;
 use tutti_kernels::{Formula, running_product};
 
 use super::Cut;
-use crate::field::{hash, over_radix, radix};
-use crate::payment::shifted;
+use crate::field::{over_radix, radix};
+use crate::rules::Move;
 use crate::tree::Place;
-use crate::{DEPTH, Payment, PaymentField};
+use crate::{DEPTH, Design, PaymentField, Rules};
 
 /// A *tag* is `entry + 2^TIME_SHIFT·time`.
 pub(crate) const TIME_SHIFT: u32 = DEPTH as u32;
@@ -19,8 +19,6 @@ pub(crate) const TIME_BITS_MAX: u32 = 32;
 /// The digest takes a payment's data, and above that its two gaps and the bit `real`.
 pub(crate) const GAPS_SHIFT: u32 = 160;
 pub(crate) const REAL_SHIFT: u32 = GAPS_SHIFT + 2 * TIME_BITS_MAX;
-/// How many words each hash of [`absorb`] takes, beside the hash before it.
-pub(crate) const WORDS_PER_HASH: usize = 4;
 const TUPLES_PER_ROW: usize = 8;
 
 /// How many times make a word. The word is below the field's order, so it has one reading.
@@ -28,37 +26,32 @@ pub(crate) fn times_per_word<F: PaymentField>(time_bits: u32) -> usize {
     ((F::MODULUS_BIT_SIZE - 1) / time_bits) as usize
 }
 
+/// The word whose digits of so many bits are these, the highest first.
+pub(crate) fn packed<F: PaymentField>(digits: impl Iterator<Item = u64>, bits: u32) -> F {
+    let word = digits.fold(F::BigInt::default(), |word, digit| word << bits | F::BigInt::from(digit));
+    F::from_bigint(word).expect("a word is below the order")
+}
+
 /// What passes from one payment to the next, beside the payments hash.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Clock<F> {
+pub struct Clock<F> {
     /// A running hash of the batch's accesses.
     pub digest: F,
     /// That of the latest access.
     pub time: u32,
-}
-
-impl<F: PaymentField> Clock<F> {
-    /// The clock after some payments, given the accesses of each.
-    pub fn after(self, payments: &[Payment<F>], accesses: &[[Access<F>; 2]]) -> Self {
-        self.after_each(payments, accesses).last().unwrap_or(self)
-    }
-
-    pub fn after_each(self, payments: &[Payment<F>], accesses: &[[Access<F>; 2]]) -> impl Iterator<Item = Self> {
-        let real = shifted::<F>(1, REAL_SHIFT);
-        let rows = payments.iter().zip(accesses).map(|(payment, [debit, credit])| {
-            let gaps = u64::from(debit.gap) | u64::from(credit.gap) << TIME_BITS_MAX;
-            [payment.data() + shifted::<F>(gaps, GAPS_SHIFT) + real, debit.old, debit.new, credit.old, credit.new]
-        });
-        hash_rows(&Vec::from_iter(rows)).into_iter().scan(self, |clock, of_payment| {
-            *clock = Clock { digest: hash(clock.digest, of_payment), time: clock.time.wrapping_add(2) };
-            Some(*clock)
-        })
-    }
+    /// A running hash of the signatures' challenges. Only `rollup` has this and the rest.
+    pub chain: F,
+    /// How many slots the chain has taken. Unlike the digest, it takes padding too.
+    pub slots: u64,
+    /// The batch's fees so far, in gwei.
+    pub fees: u64,
+    /// What the batch's signatures must name.
+    pub domain: u128,
 }
 
 /// A debit's or a credit's change to an entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Access<F> {
+pub struct Access<F> {
     pub entry: u32,
     /// How many times lie between the entry's last write and this one.
     pub gap: u32,
@@ -83,12 +76,12 @@ fn tag<F: PaymentField>(entry: u32, time: i64) -> F {
 }
 
 /// The old value and the new of each access that `payments` make. `node` gives the tree at each time from their start.
-pub(crate) fn values<F: PaymentField>(
+pub(crate) fn values<R: Rules>(
     cut: Cut,
-    payments: &[Payment<F>],
-    node: impl Fn(Place, u32) -> F,
-) -> impl Iterator<Item = [F; 2]> {
-    let accounts = payments.iter().flat_map(|payment| [payment.from, payment.to]);
+    payments: &[R::Operation],
+    node: impl Fn(Place, u32) -> R::Field,
+) -> impl Iterator<Item = [R::Field; 2]> {
+    let accounts = payments.iter().flat_map(R::accounts);
     (0..).zip(accounts).map(move |(time, account)| [time, time + 1].map(|time| node(cut.entry_of(account), time)))
 }
 
@@ -111,25 +104,25 @@ pub(crate) struct Memory<F> {
 }
 
 impl<F: PaymentField> Memory<F> {
-    pub fn new(cut: Cut) -> Self {
+    pub fn new(cut: Cut, domain: u128) -> Self {
         Memory {
             cut,
             entries: vec![Change::default(); cut.entries()],
-            clock: Clock::default(),
+            clock: Clock { domain, ..Clock::default() },
             touched: vec![false; cut.branches()],
         }
     }
 
     /// Makes the accesses of some payments, which have these [`values`], and gives the clock after each too.
-    pub fn play(
+    pub fn play<R: Rules<Field = F>>(
         &mut self,
-        payments: &[Payment<F>],
+        moves: &[Move<R>],
         mut values: impl Iterator<Item = [F; 2]>,
     ) -> (Vec<[Access<F>; 2]>, Vec<Clock<F>>) {
         let before = self.clock;
         let mut access = |account| self.access(account, values.next().expect("each access has its values"));
-        let accesses = Vec::from_iter(payments.iter().map(|payment| [payment.from, payment.to].map(&mut access)));
-        let clocks = Vec::from_iter(before.after_each(payments, &accesses));
+        let accesses = Vec::from_iter(moves.iter().map(|played| R::accounts(&played.operation).map(&mut access)));
+        let clocks = R::clocks(before, moves, &accesses);
         self.clock = clocks.last().copied().unwrap_or(before);
         (accesses, clocks)
     }
@@ -158,11 +151,8 @@ impl<F: PaymentField> Memory<F> {
     }
 
     /// For each branch, the hash of its entries' last times.
-    pub fn times_hashes(&self, time_bits: u32) -> Vec<F> {
-        let word = |entries: &[Change<F>]| {
-            let append = |word, entry: &Change<F>| word << time_bits | F::BigInt::from(entry.time);
-            F::from_bigint(entries.iter().fold(F::BigInt::default(), append)).expect("a word is below the order")
-        };
+    pub fn times_hashes<R: Design<Field = F>>(&self, time_bits: u32) -> Vec<F> {
+        let word = |entries: &[Change<F>]| packed(entries.iter().map(|entry| entry.time.into()), time_bits);
         // Branches that are untouched have one hash, and in a tree with few accounts they are most.
         let (mut lists, mut places) = (Vec::new(), FxHashMap::default());
         let place = |(number, branch): (usize, &[Change<F>])| {
@@ -172,7 +162,7 @@ impl<F: PaymentField> Memory<F> {
             })
         };
         let places = Vec::from_iter(self.entries.chunks(self.cut.entries_per_branch()).enumerate().map(place));
-        let hashes = absorb(&lists);
+        let hashes = R::absorb(&lists);
         places.into_iter().map(|place| hashes[place]).collect()
     }
 
@@ -199,10 +189,10 @@ impl<T: Copy> Products<T> {
 }
 
 impl<F: PaymentField> Products<F> {
-    /// Draws a batch's challenge.
-    pub fn start(digest: F, [old_root, new_root]: [F; 2], times_hashes: &[F]) -> Self {
-        let r = absorb(&[[&[digest, old_root, new_root], times_hashes].concat()])[0];
-        Products { r, s: hash(r, r), reads: F::ONE, writes: F::ONE }
+    /// Draws a batch's challenge from the words that the head hashes.
+    pub fn start<R: Design<Field = F>>(words: Vec<F>) -> Self {
+        let r = R::absorb(&[words])[0];
+        Products { r, s: R::hash(r, r), reads: F::ONE, writes: F::ONE }
     }
 
     /// Takes in some reads and writes.
@@ -254,18 +244,7 @@ impl<F: PaymentField> Tuples<F> {
     }
 }
 
-/// The hash of each list of words. The lists have one length, which the circuit fixes.
-fn absorb<F: PaymentField>(lists: &[Vec<F>]) -> Vec<F> {
-    (0..lists[0].len()).step_by(WORDS_PER_HASH).fold(vec![F::ZERO; lists.len()], |so_far, start| {
-        let row = |(list, so_far): (&Vec<F>, F)| {
-            let word = |k| list.get(start + k).copied().unwrap_or(F::ZERO);
-            [so_far, word(0), word(1), word(2), word(3)]
-        };
-        hash_rows(&Vec::from_iter(lists.iter().zip(so_far).map(row)))
-    })
-}
-
-fn hash_rows<F: PaymentField>(rows: &[[F; 5]]) -> Vec<F> {
+pub(crate) fn hash_rows<F: PaymentField>(rows: &[[F; 5]]) -> Vec<F> {
     let columns: [Vec<F>; 5] = std::array::from_fn(|k| rows.iter().map(|row| row[k]).collect());
     F::constants().poseidon5.hash_columns(&columns.each_ref().map(Vec::as_slice))
 }

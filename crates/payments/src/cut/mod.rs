@@ -27,7 +27,7 @@ pub(crate) use map::{Counts, Map, time_bits};
 use serde::{Deserialize, Serialize};
 
 use crate::tree::Place;
-use crate::{DEPTH, Invalid, Payment};
+use crate::{DEPTH, Invalid};
 
 /// Bounds what a packer and a leader keep for each open batch, at about 140 bytes an entry.
 const ENTRIES_LOG2_MAX: u8 = 18;
@@ -50,8 +50,8 @@ impl Cut {
     }
 
     /// Both of a payment's accounts must be below an entry.
-    pub(crate) fn check<F>(self, payment: &Payment<F>) -> Result<(), Invalid> {
-        let (index, accounts_max) = (payment.from.max(payment.to), self.accounts_max());
+    pub(crate) fn check(self, [from, to]: [u32; 2]) -> Result<(), Invalid> {
+        let (index, accounts_max) = (from.max(to), self.accounts_max());
         if index < accounts_max { Ok(()) } else { Err(Invalid::BeyondTheKeys { index, accounts_max }) }
     }
 

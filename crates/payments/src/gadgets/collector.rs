@@ -2,26 +2,34 @@
 
 use tutti_circuit::{BatchValues, Builder, Gate, Step, Variable};
 
-use super::{Evaluation, binding};
-use crate::PaymentField;
+use super::{Evaluation, TALLY_VALUES, Tally, binding};
 use crate::cut::memory::Products;
+use crate::{Design, PaymentField};
 
 /// How many values a slot shares for its accesses: the tag and the value of two reads and two writes.
 pub(crate) const TUPLE_VALUES: usize = 8;
 
-/// The rows for some consecutive slots. They have no fifth power. The step carries the [`Products`], and with `blobs`
-/// an [`Evaluation`]. For each slot it shares `real`, with `blobs` the record, and then the tuples.
+/// How many values a slot shares with its collector.
+pub(crate) fn collected_values(blobs: bool, tally: bool) -> usize {
+    1 + usize::from(blobs) + usize::from(tally) * TALLY_VALUES + TUPLE_VALUES
+}
+
+/// The rows for some consecutive slots. The step carries the [`Products`], with `blobs` an [`Evaluation`], and any
+/// [`Tally`]. For each slot it shares `real`, with `blobs` the record, any values for the tally, and then the tuples.
+/// Only a tally's rows have fifth powers.
 ///
-/// Nothing here limits those. `real` and the record must each be a copy of a slot's own, or of zero.
-pub(crate) fn collector_step<F: PaymentField>(slots: u32, blobs: bool) -> Step<F> {
+/// Nothing here limits what is shared. All but the tuples must each be a copy of a slot's own, or of zero.
+pub(crate) fn collector_step<R: Design>(slots: u32, blobs: bool, time_bits: u32) -> Step<R::Field> {
     let mut builder = Builder::new();
     let mut products = Products::given(&mut builder);
     let mut evaluation = blobs.then(|| Evaluation::given(&mut builder));
-    let carried = |products: Products<_>, evaluation: Option<Evaluation<_>>| {
-        Vec::from_iter(products.carried().into_iter().chain(evaluation.iter().flat_map(Evaluation::carried)))
+    let tally = R::HAS_TALLY.then(|| Tally::given(&mut builder));
+    let carried = |products: Products<_>, evaluation: Option<Evaluation<_>>, tally: Option<Tally<_>>| {
+        let others = evaluation.iter().flat_map(Evaluation::carried).chain(tally.iter().flat_map(Tally::carried));
+        Vec::from_iter(products.carried().into_iter().chain(others))
     };
-    let state_in = carried(products, evaluation);
-    let mut shared = Vec::new();
+    let state_in = carried(products, evaluation, tally);
+    let (mut shared, mut tallied) = (Vec::new(), Vec::new());
     for _ in 0..slots {
         let real = builder.input();
         shared.push(real);
@@ -29,6 +37,11 @@ pub(crate) fn collector_step<F: PaymentField>(slots: u32, blobs: bool) -> Step<F
             let record = builder.input();
             shared.push(record);
             *evaluation = builder.labelled("collector", |builder| binding::add(builder, *evaluation, real, record));
+            if R::HAS_TALLY {
+                let values = [(); TALLY_VALUES].map(|()| builder.input());
+                shared.extend(values);
+                tallied.push((record, values));
+            }
         }
         let tuples = [(); TUPLE_VALUES].map(|()| builder.input());
         shared.extend(tuples);
@@ -39,7 +52,9 @@ pub(crate) fn collector_step<F: PaymentField>(slots: u32, blobs: bool) -> Step<F
             }
         });
     }
-    let state_out = carried(products, evaluation);
+    let tally =
+        tally.zip(evaluation).map(|(tally, end)| tally.after::<R>(&mut builder, end.point, time_bits, &tallied));
+    let state_out = carried(products, evaluation, tally);
     Step { program: builder.finish(), state_in, state_out, batch: BatchValues::default(), shared }
 }
 

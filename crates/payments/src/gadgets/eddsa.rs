@@ -58,7 +58,7 @@ pub(crate) struct Signed<F: PaymentField> {
 }
 
 /// The variables that take a [`Signed`]'s values.
-pub(crate) struct SignatureInputs {
+pub struct SignatureInputs {
     claim: Claim,
     s: Bits,
     challenge: Bits,
@@ -95,7 +95,7 @@ impl SignatureInputs {
     }
 
     /// Sets the inputs among one signature's values.
-    pub fn assign<F: PaymentField>(&self, values: &mut [F], signed: &Signed<F>) {
+    pub(crate) fn assign<F: PaymentField>(&self, values: &mut [F], signed: &Signed<F>) {
         self.claim.assign(values, signed);
         self.s.assign(values, signed.signature.s.into_bigint());
         self.challenge.assign(values, signed.challenge);

@@ -7,6 +7,7 @@ mod curve;
 mod eddsa;
 mod rows;
 mod slot;
+mod tally;
 #[cfg(test)]
 mod tests;
 mod top;
@@ -14,23 +15,28 @@ mod top;
 pub(crate) use access::Timing;
 use ark_ff::BigInteger;
 pub(crate) use binding::{CARRIED_COUNT, Evaluation, SHARED_PER_SLOT, binding_step};
-pub(crate) use collector::{TUPLE_VALUES, collector_step};
+pub(crate) use collector::{TUPLE_VALUES, collected_values, collector_step};
 pub(crate) use eddsa::{SignatureInputs, Signed, signature_step};
-pub(crate) use rows::Rows;
-pub(crate) use slot::{Checked, Leg, Slot, SlotInputs, cut_slot_step, slot_step};
-pub(crate) use top::{BranchInputs, Head, SLOT_STATE, branch_step, head_step, public_inputs};
+pub(crate) use rows::{Rows, StepRows};
+#[cfg(test)]
+pub(crate) use slot::Leg;
+pub(crate) use slot::{Checked, Slot, SlotInputs, any_slot_step, slot_step};
+pub(crate) use tally::{TALLY_VALUES, Tally, timing};
+pub(crate) use top::{BranchInputs, Head, branch_step, head_step, public_inputs};
 use tutti_circuit::{Builder, Gate, UNUSED, Variable};
 
 use crate::PaymentField;
-use crate::cut::memory::WORDS_PER_HASH;
 use crate::poseidon::{Input, input};
 
-fn hash<F: PaymentField>(builder: &mut Builder<F>, left: Input<F>, right: Input<F>) -> Variable {
+/// How many words each hash of [`absorb`] takes, beside the hash before it.
+pub(crate) const WORDS_PER_HASH: usize = 4;
+
+pub(crate) fn hash<F: PaymentField>(builder: &mut Builder<F>, left: Input<F>, right: Input<F>) -> Variable {
     F::constants().poseidon2.gadget(builder, &[left, right])
 }
 
 /// The hash of a list of words, which is not empty.
-fn absorb<F: PaymentField>(builder: &mut Builder<F>, words: &[Variable]) -> Variable {
+pub(crate) fn absorb<F: PaymentField>(builder: &mut Builder<F>, words: &[Variable]) -> Variable {
     let or_zero = |word: Option<Variable>| word.map_or((Gate::ZERO, UNUSED, UNUSED), input);
     let hashed = words.chunks(WORDS_PER_HASH).fold(None, |so_far, words| {
         let inputs = [so_far].into_iter().chain((0..WORDS_PER_HASH).map(|k| words.get(k).copied()));
@@ -44,12 +50,17 @@ pub(crate) struct Bits(Vec<Variable>);
 
 impl Bits {
     /// `count` bits, and the number that they make.
-    fn with_number<F: PaymentField>(builder: &mut Builder<F>, label: &str, count: usize) -> (Self, Variable) {
+    pub fn with_number<F: PaymentField>(builder: &mut Builder<F>, label: &str, count: usize) -> (Self, Variable) {
         builder.labelled(label, |builder| {
             let bits = builder.input_bits(count);
             let number = builder.pack(&bits);
             (Bits(bits), number)
         })
+    }
+
+    /// A number that other rows limit, and that is its own only digit.
+    pub fn whole(number: Variable) -> Self {
+        Bits(vec![number])
     }
 
     /// If `number` is too large, the top digit takes the excess, so the row that breaks is one of these bits' own.

@@ -2,35 +2,31 @@
 
 use std::marker::PhantomData;
 
-use tutti_circuit::{Builder, Step};
+use tutti_circuit::{Builder, Step, Variable};
 
-use super::{Checked, absorb, collector_step, cut_slot_step, hash, head_step, signature_step};
-use crate::cut::memory::{WORDS_PER_HASH, times_per_word};
-use crate::poseidon::input;
-use crate::{Cut, DEPTH, PaymentField};
+use super::tally::timings_per_word;
+use super::{Checked, collector_step, head_step};
+use crate::cut::memory::{TIME_BITS_MAX, times_per_word};
+use crate::{Cut, DEPTH, Design, Params, PaymentField};
 
 /// The steps of this cut are built, and the others' rows are counted from theirs.
 const SMALLEST: Cut = Cut { height: 1, entries_log2: 1, branch_log2: 1 };
-/// A bit's own row, and the row that adds it to its number.
-const BIT_ROWS: usize = 2;
-/// An entry's rows, but for the bits of its time.
-const ENTRY_ROWS: usize = 15;
+/// An entry's rows, but for the range of its time.
+const ENTRY_ROWS: usize = 16;
 /// A branch shares four values with the head.
 const BRANCH_PORTS: usize = 4;
 /// The rows of the five values that a tree slice carries.
 const TREE_SLICE_ROWS: usize = 20;
-/// An exit and a return for each of three values.
-const SWITCH_PORTS: usize = 6;
 
 /// The rows of a slice of steps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct StepRows {
-    once: usize,
-    each: usize,
+    pub once: usize,
+    pub each: usize,
 }
 
 impl StepRows {
-    fn of<F: PaymentField>(step: &Step<F>) -> Self {
+    pub fn of<F: PaymentField>(step: &Step<F>) -> Self {
         StepRows { once: step.rows(0), each: step.rows(1) - step.rows(0) }
     }
 
@@ -44,67 +40,86 @@ impl StepRows {
     }
 }
 
-pub(crate) struct Rows<F> {
+pub(crate) struct Rows<R> {
     pub signature: StepRows,
     whole_slot: StepRows,
     hash_slot: StepRows,
-    collector: StepRows,
+    /// What one more level below the cut adds to a step of slots.
+    level: usize,
+    collector: [StepRows; 2],
     head: StepRows,
-    hash_of_2: usize,
-    hash_of_5: usize,
-    field: PhantomData<F>,
+    hash: usize,
+    /// Those of absorbing one hash's words, and those that each further hash adds.
+    absorb: [usize; 2],
+    /// Those of a number, by its bits.
+    numbers: Vec<usize>,
+    design: PhantomData<R>,
 }
 
-impl<F: PaymentField> Rows<F> {
-    pub fn new(chain_id: u64, blobs: bool) -> Self {
-        let slot = |checked| StepRows::of(&cut_slot_step::<F>(chain_id, checked, blobs, SMALLEST, 1).0);
-        let mut builder = Builder::<F>::new();
-        let word = builder.input();
-        hash(&mut builder, input(word), input(word));
-        let hash_of_2 = builder.rows();
-        absorb(&mut builder, &[word]);
+impl<R: Design> Rows<R> {
+    pub fn new(params: Params) -> Self {
+        let slot = |checked, cut| StepRows::of(&R::slot_step(params, checked, Some((cut, 1))).0);
+        let hash_slot = slot(Checked::InAPlainSlice, SMALLEST);
+        let absorb = |words| count(|builder, word| R::absorb_rows(builder, &vec![word; words]));
+        let number = |bits| if bits == 0 { 0 } else { count(|builder, _| R::number(builder, "", bits).1) };
         Rows {
-            signature: StepRows::of(&signature_step::<F>().0),
-            whole_slot: slot(Checked::InTheSlot),
-            hash_slot: slot(Checked::InAPlainSlice),
-            collector: StepRows::of(&collector_step::<F>(1, blobs)),
-            head: StepRows::of(&head_step::<F>(Cut { height: DEPTH as u8 - 1, ..SMALLEST }, 1, blobs).0),
-            hash_of_2,
-            hash_of_5: builder.rows() - hash_of_2,
-            field: PhantomData,
+            signature: R::plain_rows(),
+            whole_slot: slot(Checked::InTheSlot, SMALLEST),
+            hash_slot,
+            level: slot(Checked::InAPlainSlice, Cut { height: 2, ..SMALLEST }).each - hash_slot.each,
+            collector: [1, 2].map(|slots| StepRows::of(&collector_step::<R>(slots, params.blobs, 1))),
+            head: StepRows::of(&head_step::<R>(Cut { height: DEPTH as u8 - 1, ..SMALLEST }, 1, params.blobs).0),
+            hash: count(|builder, word| R::hash_rows(builder, word, word)),
+            absorb: [absorb(1), absorb(1 + R::WORDS_PER_HASH) - absorb(1)],
+            numbers: (0..=TIME_BITS_MAX as usize).map(number).collect(),
+            design: PhantomData,
         }
     }
 
+    /// Those of [`Design::SLOTS_PER_STEP`] slots.
     pub fn slot(&self, cut: Cut, time_bits: u32, checked: Checked) -> StepRows {
         let smallest = if checked == Checked::InTheSlot { self.whole_slot } else { self.hash_slot };
-        let more_bits = cut.top_height() - SMALLEST.top_height() + time_bits as usize - 1;
-        let more_levels = usize::from(cut.height - SMALLEST.height);
-        smallest.plus(2 * more_bits * BIT_ROWS + 4 * more_levels * (self.hash_of_2 + 2))
+        let of_numbers =
+            self.numbers[usize::from(cut.entries_log2)] + self.numbers[time_bits as usize] - 2 * self.numbers[1];
+        smallest
+            .plus(2 * R::SLOTS_PER_STEP as usize * of_numbers + usize::from(cut.height - SMALLEST.height) * self.level)
     }
 
-    pub fn collector(&self, slots: u32) -> StepRows {
-        StepRows { each: self.collector.each * slots as usize, ..self.collector }
+    pub fn collector(&self, slots: u32, time_bits: u32) -> StepRows {
+        let ([one, two], slots) = (self.collector, slots as usize);
+        let more_words = if R::HAS_TALLY { (slots - 1) / timings_per_word::<R::Field>(time_bits) } else { 0 };
+        // A timing that starts a word is not added to the one before.
+        one.plus((slots - 1) * (two.each - one.each) + more_words * (self.absorb[1] - 1))
     }
 
     pub fn branch(&self, cut: Cut, time_bits: u32) -> StepRows {
         let entries = cut.entries_per_branch();
-        let words = entries.div_ceil(times_per_word::<F>(time_bits));
-        let of_entries = entries * (ENTRY_ROWS + time_bits as usize * BIT_ROWS) - words;
-        let of_hashes = (entries - 1) * self.node() + words.div_ceil(WORDS_PER_HASH) * self.hash_of_5;
+        let words = entries.div_ceil(times_per_word::<R::Field>(time_bits));
+        let of_entries = entries * (ENTRY_ROWS + self.numbers[time_bits as usize]) - words;
+        let of_hashes = (entries - 1) * self.node() + self.absorb[0] + (words - 1) / R::WORDS_PER_HASH * self.absorb[1];
         StepRows { once: TREE_SLICE_ROWS, each: of_entries + of_hashes + BRANCH_PORTS }
     }
 
     pub fn head(&self, cut: Cut, sizes: u32) -> StepRows {
         let more_branches = cut.branches() - 1;
         let of_branches = more_branches * (self.node() + BRANCH_PORTS);
-        let of_challenge = more_branches.div_ceil(WORDS_PER_HASH) * self.hash_of_5;
+        let of_challenge = more_branches.div_ceil(R::WORDS_PER_HASH) * self.absorb[1];
         let of_path = (DEPTH - cut.top_height()) * (self.node() - 1);
-        self.head.plus(of_branches + of_challenge + of_path + (sizes as usize - 1) * SWITCH_PORTS)
+        // Each size has an exit and a return for each value of the slots' state.
+        self.head.plus(of_branches + of_challenge + of_path + (sizes as usize - 1) * 2 * R::SLOT_STATE)
     }
 
     fn node(&self) -> usize {
-        2 * self.hash_of_2 + 4
+        2 * self.hash + 4
     }
+}
+
+/// The rows that `build` adds, given an input.
+fn count<F: PaymentField>(build: impl FnOnce(&mut Builder<F>, Variable) -> Variable) -> usize {
+    let mut builder = Builder::new();
+    let word = builder.input();
+    build(&mut builder, word);
+    builder.rows()
 }
 
 #[cfg(test)]
@@ -112,17 +127,18 @@ mod tests {
     use super::*;
     use crate::gadgets::branch_step;
 
-    fn compare<F: PaymentField>(blobs: bool, [height, entries_log2, branch_log2]: [u8; 3], bits: u32, sizes: u32) {
-        let (rows, cut) = (Rows::<F>::new(7, blobs), Cut { height, entries_log2, branch_log2 });
+    fn compare<R: Design>(blobs: bool, [height, entries_log2, branch_log2]: [u8; 3], bits: u32, sizes: u32) {
+        let params = Params { blobs, ..Params::new(0, 0, None) };
+        let (rows, cut) = (Rows::<R>::new(params), Cut { height, entries_log2, branch_log2 });
         for checked in [Checked::InTheSlot, Checked::InAPlainSlice] {
             assert_eq!(
                 rows.slot(cut, bits, checked),
-                StepRows::of(&cut_slot_step::<F>(7, checked, blobs, cut, bits).0)
+                StepRows::of(&R::slot_step(params, checked, Some((cut, bits))).0)
             );
         }
-        assert_eq!(rows.collector(sizes), StepRows::of(&collector_step::<F>(sizes, blobs)));
-        assert_eq!(rows.branch(cut, bits), StepRows::of(&branch_step::<F>(cut, bits).0));
-        assert_eq!(rows.head(cut, sizes), StepRows::of(&head_step::<F>(cut, sizes, blobs).0));
+        assert_eq!(rows.collector(sizes, bits), StepRows::of(&collector_step::<R>(sizes, blobs, bits)));
+        assert_eq!(rows.branch(cut, bits), StepRows::of(&branch_step::<R>(cut, bits).0));
+        assert_eq!(rows.head(cut, sizes), StepRows::of(&head_step::<R>(cut, sizes, blobs).0));
     }
 
     #[test]

@@ -8,11 +8,13 @@ use super::{Bits, hash};
 use crate::payment::{domain, shifted};
 use crate::poseidon::{Input, input};
 use crate::record::{AMOUNT_SHIFT, TO_SHIFT};
+use crate::replay::{Filled, Played};
+use crate::signature::challenge;
 use crate::{Checkpoint, Cut, DEPTH, PaymentField, RECORD_MARK, Signature};
 
 /// All that a prover chooses for a slot. Numbers are field elements, since nothing but the gates limits them.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Slot<F: PaymentField> {
+pub struct Slot<F: PaymentField> {
     pub before: Checkpoint<F>,
     /// 1, or 0 for padding. Padding proves a valid payment in some other tree, and leaves the checkpoint as it is.
     pub real: F,
@@ -32,20 +34,42 @@ pub(crate) struct Slot<F: PaymentField> {
 }
 
 impl<F: PaymentField> Slot<F> {
-    pub fn signed(&self) -> Signed<F> {
+    /// `None` for padding.
+    pub(crate) fn of(filled: &Filled<F>, chain_id: u64) -> Option<Self> {
+        let Played { moved, receiver_key_hash, siblings, .. } = filled.played?;
+        let (payment, [sender, receiver]) =
+            (moved.operation, [moved.sender, moved.receiver].map(Option::unwrap_or_default));
+        let amount = F::from(payment.amount);
+        Some(Slot {
+            before: filled.before,
+            real: F::ONE,
+            amount,
+            nonce: payment.nonce.into(),
+            sender_key: sender.keys,
+            balance_left: F::from(sender.funds[0].balance) - amount,
+            sender: Leg { index: payment.from.into(), siblings: siblings[0] },
+            receiver_key_hash,
+            receiver_word: receiver.funds[0].word::<F>() + shifted::<F>(payment.amount, 32),
+            receiver: Leg { index: payment.to.into(), siblings: siblings[1] },
+            signature: payment.signature,
+            challenge: challenge(payment.signature.r8, sender.keys, payment.message(chain_id)).into_bigint(),
+        })
+    }
+
+    pub(crate) fn signed(&self) -> Signed<F> {
         Signed { key: self.sender_key, signature: self.signature, challenge: self.challenge }
     }
 }
 
 /// Where an account is.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Leg<F> {
+pub struct Leg<F> {
     pub index: F,
     pub siblings: [F; DEPTH],
 }
 
 /// The variables that take a [`Slot`]'s values.
-pub(crate) struct SlotInputs {
+pub struct SlotInputs {
     before: [Variable; 2],
     real: Variable,
     amount: Bits,
@@ -61,7 +85,7 @@ pub(crate) struct SlotInputs {
     /// The sender, the receiver and the amount, as numbers.
     published: [Variable; 3],
     /// If the tree is cut, these stand in for the root.
-    pub accesses: Option<Accesses>,
+    pub(crate) accesses: Option<Accesses>,
 }
 
 /// Where a slot's signature is checked.
@@ -82,23 +106,14 @@ impl Checked {
 ///
 /// It shares its signature's claim, if a plain slice checks that. With `blobs` it then shares `real`, and its record.
 pub(crate) fn slot_step<F: PaymentField>(chain_id: u64, checked: Checked, blobs: bool) -> (Step<F>, SlotInputs) {
-    step(chain_id, checked, blobs, None)
+    any_slot_step(chain_id, checked, blobs, None)
 }
 
-/// The rows of a slot that hashes only up to a cut. Its state is the payments hash, the digest and the time.
+/// The same, or given a cut and the bits of a time, the rows of a slot that hashes only up to the cut.
 ///
-/// It shares its claim as above, then `real`, with `blobs` its record, and last its accesses' tuples.
-pub(crate) fn cut_slot_step<F: PaymentField>(
-    chain_id: u64,
-    checked: Checked,
-    blobs: bool,
-    cut: Cut,
-    time_bits: u32,
-) -> (Step<F>, SlotInputs) {
-    step(chain_id, checked, blobs, Some((cut, time_bits)))
-}
-
-fn step<F: PaymentField>(
+/// Such a slot's state is the payments hash, the digest and the time. It shares its claim as above, then `real`, with
+/// `blobs` its record, and last its accesses' tuples.
+pub(crate) fn any_slot_step<F: PaymentField>(
     chain_id: u64,
     checked: Checked,
     blobs: bool,

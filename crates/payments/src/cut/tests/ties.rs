@@ -54,7 +54,7 @@ fn needed<F: PaymentField>(circuit: &Payments<F>, active: u32) -> Vec<(Port, Por
         port
     };
     let mut ends = Vec::new();
-    for (k, first) in [public(1)].into_iter().chain(head.first_clock.map(in_head)).enumerate() {
+    for (k, first) in [public(1)].into_iter().chain(head.first_clock.iter().copied().map(in_head)).enumerate() {
         ends.push((carry(first, k, &[Role::Slots]), in_head(head.end[k])));
     }
     let [_, _, reads, writes] =
