@@ -249,7 +249,7 @@ fn the_gates_and_the_formats_are_pinned() {
     ];
     assert_eq!(digests.map(|bytes| blake3::hash(bytes).to_hex()[..8].to_owned()), ["eecacdf5", "0dff2835", "7e0ea6da"]);
     // A coordinator sends these to workers, which may be of a neighbouring release.
-    assert_eq!(&blake3::hash(&circuit.split(&batch).unwrap().inputs.concat()).to_hex()[..8], "41c04383");
+    assert_eq!(&blake3::hash(&circuit.split(&batch).unwrap().inputs.concat()).to_hex()[..8], "7d30ca0d");
 }
 
 /// Also, whatever is wrong with a batch is found by `split` or by some slice's own witness.

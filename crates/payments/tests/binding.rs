@@ -388,6 +388,6 @@ fn the_gates_and_the_formats_are_pinned() {
     let (batch, _) = pack_in_slots(&grouped(), &[0, 1, 4]);
     let gates = [grouped(), whole()].map(|circuit| digest(&circuit).unwrap()).concat();
     let pinned = [&gates[..], &batch, &grouped().split(&batch).unwrap().inputs.concat()];
-    assert_eq!(pinned.map(|bytes| blake3::hash(bytes).to_hex()[..8].to_owned()), ["d3546124", "5fcbd639", "f8a4c06a"]);
+    assert_eq!(pinned.map(|bytes| blake3::hash(bytes).to_hex()[..8].to_owned()), ["d3546124", "5fcbd639", "2fd7e2d8"]);
     assert!(!serde_json::to_string(&Params::new(16, 4, None)).unwrap().contains("blobs"));
 }

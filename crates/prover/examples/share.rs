@@ -112,7 +112,7 @@ fn circuit_and_batches<F: PaymentField>(case: Case) -> (Arc<dyn Circuit<F>>, Vec
     if case.kind == Kind::Payments {
         let params = tutti_payments::Params::new(rows_log2, 1 << 20, Some(case.payments));
         let slices = Payments::<F>::new(params).unwrap().shape().active.next_power_of_two();
-        let circuit = Payments::new(tutti_payments::Params { slices, ..params }).unwrap();
+        let circuit = Payments::<F>::new(tutti_payments::Params { slices, ..params }).unwrap();
         let mut state = State::for_tests(ACCOUNTS, circuit.chain_id());
         let traffic = seeds.map(|seed| Traffic { seed, payments: None, flaw: None });
         let batches = traffic.map(|traffic| tutti_payments::generate(&mut state, &circuit, traffic)).collect();
