@@ -449,6 +449,19 @@ def damage_archive(trial: Trial) -> None:
         show_archive_is_whole(trial)
 
 
+@contextmanager
+def a_cancelled_batch_waiting(trial: Trial) -> Iterator[None]:
+    """The batch is behind one that waits for frozen workers. Afterwards it fails in its turn, and a client sees that."""
+    api, load = trial.load.api, trial.load
+    read = lambda batch_id: api.ask_any(f"/v1/batches/{batch_id}") or {}
+    with frozen(trial.cluster.workers):
+        trial.demand("batches wait", lambda: load.last_id >= load.last_outcome + 4)
+        batch_id = load.last_id
+        trial.demand("a batch is cancelled", lambda: api.cancel(0, batch_id).status in (200, 409))
+        yield
+    trial.demand("the cancelled batch ends", lambda: read(batch_id).get("state") in ("failed", "published"))
+
+
 def lose_both(disk: str, trial: Trial) -> None:
     """The mirrors and the archive go back to one moment, or are lost with only a backup left.
 
@@ -457,10 +470,11 @@ def lose_both(disk: str, trial: Trial) -> None:
     load, backup = trial.load, trial.cluster.folder / "backup"
     last_safe, safe, snapshot_at = load.last_outcome, load.saved_up_to(load.last_outcome), trial.record.now()
     trial.level("before the snapshots")
-    if disk == "old":
-        trial.copy_disks(together=True)
-    else:
-        trial.operate("backup", f"--out={backup}")
+    with a_cancelled_batch_waiting(trial):
+        if disk == "old":
+            trial.copy_disks(together=True)
+        else:
+            trial.operate("backup", f"--out={backup}")
     trial.run_on()
     load.stop()
     trial.lose([disk] * len(trial.mirrors))

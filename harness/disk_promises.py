@@ -1,12 +1,13 @@
 """The checks of a disk trial's record: those of the long run that need no payments, and those of named ids."""
 
+import copy
 import re
 from collections.abc import Iterator
 from typing import Any
 
 import operation_promises
 import promises
-from history import History
+from history import HighWater, History
 
 Event = dict[str, Any]
 Violation = tuple[str, Event, str]
@@ -15,8 +16,14 @@ Violation = tuple[str, Event, str]
 def without_what_was_given_up(events: list[Event]) -> list[Event]:
     """A restore from a snapshot may show the ids as lost that had no outcome then, and forget later revocations.
 
-    It may show nothing else of those ids that differs from before, and may give none of them out again.
+    A batch that was cancelled by then fails once more, and only that outcome's `stats` may differ.
+    The restore may show nothing else of those ids that differs from before, and may give none of them out again.
     """
+    cancels = [event for event in events if event["event"] == "outcome" and event["outcome"].get("code") == "cancelled"]
+
+    def is_cancelled_again(event: Event, restore: Event) -> bool:
+        alike = [other for other in cancels if other["outcome"] | {"stats": None} == event["outcome"] | {"stats": None}]
+        return len(alike) > 1 and alike[0]["at"] < restore["at"] and alike[1] is event
 
     def is_excused(event: Event, restore: Event) -> bool:
         may_be_lost = range(restore["last_safe"] + 1, restore["last_id"] + 1)
@@ -25,12 +32,28 @@ def without_what_was_given_up(events: list[Event]) -> list[Event]:
         if event["at"] < restore["at"]:
             return False
         if event["event"] == "outcome":
-            return bool(event["outcome"].get("lost")) and event["outcome"]["batch_id"] in may_be_lost
+            is_given_up = event["outcome"].get("lost") or is_cancelled_again(event, restore)
+            return bool(is_given_up) and event["outcome"]["batch_id"] in may_be_lost
         named = re.match(r"/v1/batches/(\d+)", event.get("path", ""))
         return event.get("status") == 410 and named is not None and int(named[1]) in may_be_lost
 
     restores = [event for event in events if event["event"] == "restore"]
+    for restore in restores:
+        restore["cancelled"] = [event["outcome"]["batch_id"] for event in cancels if event["at"] > restore["at"]]
     return [event for event in events if not any(is_excused(event, restore) for restore in restores)]
+
+
+def no_answer_is_stale(history: History) -> Iterator[Violation]:
+    """After a restore, a cancelled batch waits once more, and the later ids take their turns behind that batch."""
+    restore = next(iter(history.events["restore"]), {"at": 0, "cancelled": []})
+    waiting = [batch_id for batch_id in restore["cancelled"] if restore["last_safe"] < batch_id <= restore["last_id"]]
+    earlier, later = copy.copy(history), copy.copy(history)
+    earlier.http = [call for call in history.http if call["began"] < restore["at"]]
+    later.http = [call for call in history.http if call["began"] >= restore["at"]]
+    still_done = lambda call, done: min([done, *(batch_id - 1 for batch_id in waiting if call["at"] < restore["at"])])
+    later.done = HighWater((call, still_done(call, done)) for call, _, done in history.facts())
+    yield from promises.no_answer_is_stale(earlier)
+    yield from promises.no_answer_is_stale(later)
 
 
 def no_outcome_is_forgotten(history: History) -> Iterator[Violation]:
@@ -81,7 +104,7 @@ CHECKS = [
     promises.every_id_has_a_sender,
     promises.cancels_tell_the_truth,
     promises.outcomes_are_ordered_and_final,
-    promises.no_answer_is_stale,
+    no_answer_is_stale,
     promises.deposed_leaders_do_nothing,
     promises.answers_keep_to_the_interface,
     promises.nodes_behave,

@@ -81,6 +81,32 @@ class Restores(unittest.TestCase):
         self.assertEqual(judge(4, at=11) + judge(6, at=11), [])
         self.assertEqual(judge(3, at=11) + judge(7, at=11) + judge(4, at=9), ["P1"] * 3)
 
+    def test_only_the_stats_of_a_cancelled_batch_may_change_and_only_once(self):
+        def judge(batch_id, *times, code="cancelled", **changed):
+            restore = {"event": "restore", "at": 10, "snapshot_at": 5, "last_safe": 3, "last_id": 6}
+            outcome = {"batch_id": batch_id, "state": "failed", "code": code}
+            outcomes = [outcome | {"stats": at} | (changed if at > 10 else {}) for at in times]
+            shown = [{"event": "outcome", "at": outcome["stats"], "outcome": outcome} for outcome in outcomes]
+            events = disk_promises.without_what_was_given_up([restore, *shown])
+            return broken(promises.outcomes_are_ordered_and_final, *events)
+
+        self.assertEqual(judge(4, 9, 11), [])
+        wrong = [judge(3, 9, 11), judge(4, 8, 9), judge(4, 11, 12), judge(4, 9, 11, 12)]
+        wrong += [judge(4, 9, 11, code="invalid"), judge(4, 9, 11, reason="another"), judge(4, 9, 11, state="published")]
+        self.assertEqual(wrong, [["P3"]] * 7)
+
+    def test_the_outcomes_may_go_back_only_to_a_cancelled_batch_and_only_once(self):
+        def judge(*done, code="cancelled"):
+            restore = {"event": "restore", "at": 10, "snapshot_at": 5, "last_safe": 3, "last_id": 9}
+            failed = {"event": "outcome", "at": 20, "outcome": {"batch_id": 6, "code": code}}
+            statuses = [answer("/v1/status", last_accepted=9, last_published=last) for last in (8, *done)]
+            statuses = [status | {"began": 9 + 2 * n, "at": 9.5 + 2 * n} for n, status in enumerate(statuses)]
+            events = disk_promises.without_what_was_given_up([restore, failed, *statuses])
+            return broken(disk_promises.no_answer_is_stale, *events)
+
+        self.assertEqual(judge(5, 9), [])
+        self.assertEqual([judge(4), judge(5, code="invalid"), judge(9, 5)], [["stale"]] * 3)
+
 
 class Readiness(unittest.TestCase):
     def test_only_claims_that_fit_the_upload_are_true(self):

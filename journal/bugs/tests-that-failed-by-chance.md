@@ -68,3 +68,15 @@ At a load of about 360 on 32 cores, `a_folder_that_hung_for_long_catches_up_once
 
 `a_backup_writes_as_it_reads_and_pruning_may_overtake_it` holds one read of a backup while it prunes 2,000 outcomes. At a load of over 500 that took more than the 5 s that a read gets, and the backup rightly failed.
 The three tests that hold such a read now run on a paused clock, with the same assertions. With a stall of 6 s put in, two of them failed before, and all pass now.
+
+## A cancelled batch in a backup
+
+The disk trial `both-empty` once found a "second outcome" for two ids, which differed from the first only in `stats`.
+
+**Cause.** Both batches were cancelled and still waited when the backup was made. After a restore such a batch waits once more, and fails as cancelled with new times. The manual promises that a backup's cancel holds,
+and three tests pin that. The trial's checker knew only of lost ids, and the trial met the case only when a slow machine had a backlog.
+
+**Fix.** Both trials with a restore now force the case, and then failed every time. Forcing it showed a second gap in the checker: until that batch has failed again, `last_published` is back before it.
+The checker now allows those two things, once, and for cancelled ids after the snapshot only. Its own tests plant ten near misses.
+
+**Rejected:** showing a cancelled batch as lost. The checker would need no case, but a client is told to send a lost batch again.
