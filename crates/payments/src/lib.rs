@@ -45,6 +45,7 @@ mod lanes;
 mod layout;
 mod pack;
 mod params;
+pub mod parts;
 mod payment;
 mod pipe;
 mod poseidon;

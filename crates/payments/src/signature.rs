@@ -8,10 +8,12 @@ use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::{PrimeField, Zero};
 use tutti_circuit::batch::{from_word, to_word};
 
-pub(crate) use self::curve::Curve;
+pub(crate) use self::curve::{Curve, Exponents};
 #[cfg(test)]
 pub(crate) use self::many::verify_in_lanes;
-pub(crate) use self::many::{Statement, multiples_of_base_in_lanes, sign_all, verify_all};
+pub(crate) use self::many::{
+    ROWS_MAX, ROWS_MIN, Statement, answers_in_lanes, multiples_of_base_in_lanes, sign_all, verify_all,
+};
 use crate::field::Exponent;
 use crate::{Invalid, PaymentField};
 
@@ -30,6 +32,11 @@ pub struct Signature<F> {
 impl<F: PaymentField> Signature<F> {
     /// Checks `R8 = S·B8 − 8h·A`, by exactly the circuit's rules.
     pub(crate) fn verify(&self, key: Point<F>, message: F) -> Result<(), Invalid> {
+        self.answers(key, challenge(self.r8, key, message))
+    }
+
+    /// [`Signature::verify`], given the challenge.
+    pub(crate) fn answers(&self, key: Point<F>, h: F) -> Result<(), Invalid> {
         let point = Affine::<F::Curve>::new_unchecked(key[0], key[1]);
         if !point.is_on_curve() {
             return Err(Invalid::KeyOffCurve);
@@ -39,7 +46,6 @@ impl<F: PaymentField> Signature<F> {
             return Err(Invalid::KeyOfSmallOrder);
         }
         let s = from_word(&to_word(self.s)).ok_or(Invalid::SignatureUnreduced)?;
-        let h = challenge(self.r8, key, message);
         let r8 = (F::constants().base.batch_mul(&[s])[0] - point8 * reduced(h)).into_affine();
         if [r8.x, r8.y] == self.r8 { Ok(()) } else { Err(Invalid::Signature) }
     }
@@ -52,7 +58,7 @@ impl<F: PaymentField> Signature<F> {
     }
 
     /// The signature that answers the challenge `h`, where `r8` is `nonce·B8`.
-    fn answer(secret: Exponent<F>, nonce: Exponent<F>, r8: Point<F>, h: F) -> Self {
+    pub(crate) fn answer(secret: Exponent<F>, nonce: Exponent<F>, r8: Point<F>, h: F) -> Self {
         let s = nonce + Exponent::<F>::from(8) * reduced(h) * secret;
         Signature { r8, s: from_word(&to_word(s)).expect("the subgroup is smaller than the field") }
     }

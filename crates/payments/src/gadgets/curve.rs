@@ -7,17 +7,17 @@ use tutti_circuit::{Builder, Gate, UNUSED, Variable};
 
 use crate::PaymentField;
 
-pub(super) type Point = [Variable; 2];
+pub(crate) type Point = [Variable; 2];
 
 /// Requires `a·x² + y² = 1 + d·x²·y²`. 3 rows.
-pub(super) fn assert_on_curve<F: PaymentField>(builder: &mut Builder<F>, point: Point) {
+pub(crate) fn assert_on_curve<F: PaymentField>(builder: &mut Builder<F>, point: Point) {
     let [xx, yy] = point.map(|coordinate| builder.mul(coordinate, coordinate));
     let equation = Gate::ZERO.qa(F::Curve::COEFF_A).qb(1).qm(-F::Curve::COEFF_D).qk(-1);
     builder.constrain(equation, [xx, yy, UNUSED]);
 }
 
 /// 9 rows.
-pub(super) fn add<F: PaymentField>(builder: &mut Builder<F>, [x1, y1]: Point, [x2, y2]: Point) -> Point {
+pub(crate) fn add<F: PaymentField>(builder: &mut Builder<F>, [x1, y1]: Point, [x2, y2]: Point) -> Point {
     let [u, v, yy, xx] = [(x1, y2), (y1, x2), (y1, y2), (x1, x2)].map(|(a, b)| builder.mul(a, b));
     let t = builder.mul(u, v);
     let (x_numerator, y_numerator) = (builder.add(u, v), builder.add_scaled(yy, -F::Curve::COEFF_A, xx));
@@ -27,13 +27,18 @@ pub(super) fn add<F: PaymentField>(builder: &mut Builder<F>, [x1, y1]: Point, [x
 }
 
 /// 5 rows, by the curve's equation.
-pub(super) fn double<F: PaymentField>(builder: &mut Builder<F>, [x, y]: Point) -> Point {
+pub(super) fn double<F: PaymentField>(builder: &mut Builder<F>, point: Point) -> Point {
+    double_and_xy(builder, point).0
+}
+
+/// [`double`], and the product of the coordinates that it took.
+pub(crate) fn double_and_xy<F: PaymentField>(builder: &mut Builder<F>, [x, y]: Point) -> (Point, Variable) {
     let xy = builder.mul(x, y);
     let t = builder.mul(xy, xy);
     let y_numerator = builder.compute(Gate::ZERO.qm(1).qk(-1), y, y);
     // x'·(1 + d·t) = 2·x·y, and (y' − 1)·(1 − d·t) = 2·(y² − 1).
     let (d, gate) = (F::Curve::COEFF_D, Gate::ZERO.qa(1).qc(-2));
-    [builder.divide(gate.qm(d), t, xy), builder.divide(gate.qm(-d).qb(d).qk(-1), t, y_numerator)]
+    ([builder.divide(gate.qm(d), t, xy), builder.divide(gate.qm(-d).qb(d).qk(-1), t, y_numerator)], xy)
 }
 
 /// `(2h + 1)·q` for the `h` with these bits, given `q3 = 3·q`. Two bits of value `k` stand for the digit `2k − 3`,

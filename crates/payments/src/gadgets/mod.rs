@@ -3,7 +3,7 @@
 mod access;
 mod binding;
 mod collector;
-mod curve;
+pub(crate) mod curve;
 mod eddsa;
 mod rows;
 mod slot;

@@ -9,34 +9,48 @@ use super::native::rescale;
 use super::{FULL_ROUNDS, Poseidon, SBOXES_MAX, Sum};
 
 impl<F: Scalar, const T: usize> Poseidon<F, T> {
-    /// Runs the rounds on symbols, with the reference constants from the Grain generator.
+    /// With the reference constants from the Grain generator.
     pub fn new(partial_rounds: usize) -> Self {
         let (constants, matrix) = reference_constants::<F>(T, partial_rounds);
-        let rounds = constants.len();
-        let mut state: [Form<F>; T] = std::array::from_fn(Form::output);
-        state[0] = Form { constant: fifth_power(constants[0][0]), outputs: [F::ZERO; SBOXES_MAX] };
-        // The input of each partial round's S-box. The lanes that skip the S-box are worked out from these.
-        let mut inputs: Vec<Option<Form<F>>> = vec![None; T];
-        let mut sums = Vec::new();
-        for round in 1..=rounds {
-            let constant = |lane| constants.get(round).map_or(F::ZERO, |constants: &Vec<F>| constants[lane]);
-            state = std::array::from_fn(|lane| Form::mix(&matrix[lane], &state, constant(lane)));
-            let full = round < FULL_ROUNDS / 2 || (rounds - FULL_ROUNDS / 2..rounds).contains(&round);
-            let first = inputs.len() - T;
-            for lane in &mut state[..if full { T } else { 1 }] {
-                sums.push(Sum::new(lane, first, &inputs[first..][..T]));
-                let input = std::mem::replace(lane, Form::output(inputs.len()));
-                inputs.push((!full).then_some(input));
-            }
-        }
+        let sums = sums(&constants, [&matrix; 2], Some(constants[0][0]));
         let (native_sums, digest_scale) = rescale(&sums);
         let first_constants = std::array::from_fn(|lane| constants[0][lane]);
         Poseidon { first_constants, sums, native_sums, digest_scale, few: Default::default() }
     }
 }
 
+/// Runs the rounds on symbols, from the first round's S-box inputs. The first of those may be a constant.
+/// The matrices are those that end a partial round, and a full one.
+pub(crate) fn sums<F: PrimeField, const T: usize>(
+    constants: &[Vec<F>],
+    matrices: [&[Vec<F>]; 2],
+    first_input: Option<F>,
+) -> Vec<Sum<F, T>> {
+    let rounds = constants.len();
+    let is_full = |round| round < FULL_ROUNDS / 2 || (rounds - FULL_ROUNDS / 2..rounds).contains(&round);
+    let mut state: [Form<F>; T] = std::array::from_fn(Form::output);
+    if let Some(input) = first_input {
+        state[0] = Form { constant: fifth_power(input), outputs: [F::ZERO; SBOXES_MAX] };
+    }
+    // The input of each partial round's S-box. The lanes that skip the S-box are worked out from these.
+    let mut inputs: Vec<Option<Form<F>>> = vec![None; T];
+    let mut sums = Vec::new();
+    for round in 1..=rounds {
+        let constant = |lane| constants.get(round).map_or(F::ZERO, |constants: &Vec<F>| constants[lane]);
+        let matrix = matrices[usize::from(is_full(round - 1))];
+        state = std::array::from_fn(|lane| Form::mix(&matrix[lane], &state, constant(lane)));
+        let first = inputs.len() - T;
+        for lane in &mut state[..if is_full(round) { T } else { 1 }] {
+            sums.push(Sum::new(lane, first, &inputs[first..][..T]));
+            let input = std::mem::replace(lane, Form::output(inputs.len()));
+            inputs.push((!is_full(round)).then_some(input));
+        }
+    }
+    sums
+}
+
 /// The constants of each round, and the matrix.
-pub(super) fn reference_constants<F: PrimeField>(width: usize, partial_rounds: usize) -> (Vec<Vec<F>>, Vec<Vec<F>>) {
+pub(crate) fn reference_constants<F: PrimeField>(width: usize, partial_rounds: usize) -> (Vec<Vec<F>>, Vec<Vec<F>>) {
     find_poseidon_ark_and_mds(F::MODULUS_BIT_SIZE.into(), width - 1, FULL_ROUNDS as u64, partial_rounds as u64, 0)
 }
 

@@ -5,9 +5,10 @@ use tutti_kernels::{Assignment, Quintic, Scalar, Solver};
 use super::Sum;
 
 /// The sums as assignments. Each S-box input is a variable, and the last variable is the digest.
-pub(super) struct Few<F> {
+pub(crate) struct Few<F> {
     solver: Solver<F>,
     assignments: Vec<Assignment>,
+    width: usize,
     variables: usize,
 }
 
@@ -24,14 +25,16 @@ impl<F: Scalar> Few<F> {
             assign([term(0), term(1)], *constant);
             (2..T).for_each(|i| assign([(target, F::ONE, F::ZERO), term(i)], F::ZERO));
         }
-        Some(Few { solver: Solver::new(&polynomials)?, assignments, variables: T + sums.len() })
+        Some(Few { solver: Solver::new(&polynomials)?, assignments, width: T, variables: T + sums.len() })
     }
 
-    /// The hash of each row, on this thread. Each column's input gains its `constant` first.
+    /// The hash of each row, on this thread. The columns are the last lanes, and each gains its `constant` first.
     pub fn hash_columns(&self, columns: &[&[F]], constants: &[F]) -> Vec<F> {
         let mut values = vec![F::ZERO; columns[0].len() * self.variables];
         for (row, values) in values.chunks_mut(self.variables).enumerate() {
-            for ((value, column), constant) in values[1..].iter_mut().zip(columns).zip(constants) {
+            for ((value, column), constant) in
+                values[self.width - columns.len()..].iter_mut().zip(columns).zip(constants)
+            {
                 *value = column[row] + constant;
             }
         }

@@ -3,6 +3,8 @@
 //! Numbers are in Montgomery's form, and may exceed the modulus `p`. The bounds below need `p < 0.46·2^256`.
 
 use std::hint::select_unpredictable;
+use std::marker::PhantomData;
+use std::ops::Add;
 
 use tutti_kernels::Scalar;
 
@@ -46,6 +48,35 @@ pub(super) fn sum<'a, F: Scalar>(
 /// The element that `x` stands for.
 pub(super) fn element<F: Scalar>(x: Words) -> F {
     F::from_montgomery_words(less_modulus::<F>(x)).expect("the number was below twice the modulus")
+}
+
+/// A number below `p`, whose addition has no branch. The processor would guess half of arkworks' wrong.
+#[derive(Clone, Copy)]
+pub(crate) struct Reduced<F>(Words, PhantomData<F>);
+
+impl<F: Scalar> Reduced<F> {
+    #[inline(always)]
+    pub fn new(element: F) -> Self {
+        Reduced(element.montgomery_words(), PhantomData)
+    }
+
+    #[inline(always)]
+    pub fn fifth_power(self) -> Self {
+        Reduced(less_modulus::<F>(fifth_power::<F>(self.0)), PhantomData)
+    }
+
+    pub fn element(self) -> F {
+        element(self.0)
+    }
+}
+
+impl<F: Scalar> Add for Reduced<F> {
+    type Output = Self;
+
+    #[inline(always)]
+    fn add(self, other: Self) -> Self {
+        Reduced(less_modulus::<F>(add(self.0, other.0)), PhantomData)
+    }
 }
 
 /// Montgomery's reduction.

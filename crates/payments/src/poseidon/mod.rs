@@ -15,10 +15,12 @@ use std::sync::OnceLock;
 use ark_ff::PrimeField;
 use tutti_circuit::{Builder, Gate, UNUSED, Variable};
 
-use self::few::Few;
+pub(crate) use self::derive::{reference_constants, sums};
+pub(crate) use self::few::Few;
+pub(crate) use self::lazy::Reduced;
 use self::native::NativeSum;
 
-const FULL_ROUNDS: usize = 8;
+pub(crate) const FULL_ROUNDS: usize = 8;
 /// A hash of five inputs has 48 S-boxes in its full rounds, and at most 60 in the others. The digest counts as one.
 const SBOXES_MAX: usize = 109;
 
@@ -35,7 +37,7 @@ pub(crate) struct Poseidon<F, const T: usize> {
 }
 
 /// `constant + Σ linear[i]·x[first + i] + fifth[i]·x[first + i]^5`, over the S-box inputs `x`.
-struct Sum<F, const T: usize> {
+pub(crate) struct Sum<F, const T: usize> {
     first: usize,
     linear: Option<[F; T]>,
     fifth: [F; T],
@@ -58,18 +60,27 @@ impl<F: PrimeField, const T: usize> Poseidon<F, T> {
         for (&(gate, a, b), &constant) in inputs.iter().zip(&self.first_constants[1..]) {
             x.push(builder.compute(gate.qk(gate.qk + constant), a, b));
         }
-        for Sum { first, linear, fifth, constant } in &self.sums {
-            let linear = linear.unwrap_or([F::ZERO; T]);
-            let terms: Vec<_> = (0..T).map(|i| (x[first + i], linear[i], fifth[i])).filter(|t| t.0 != UNUSED).collect();
-            let [(a, qa, qa5), (b, qb, qb5), ref others @ ..] = terms[..] else { unreachable!("T is at least 3") };
-            let mut sum = builder.compute(Gate::ZERO.qa(qa).qa5(qa5).qb(qb).qb5(qb5).qk(*constant), a, b);
-            for &(b, qb, qb5) in others {
-                sum = builder.compute(Gate::ZERO.qa(F::ONE).qb(qb).qb5(qb5), sum, b);
-            }
-            x.push(sum);
-        }
-        x[x.len() - 1]
+        rows_of_sums(builder, &self.sums, x)
     }
+}
+
+/// The last sum, from the first round's S-box inputs `x`. One that is a constant is [`UNUSED`].
+pub(crate) fn rows_of_sums<F: PrimeField, const T: usize>(
+    builder: &mut Builder<F>,
+    sums: &[Sum<F, T>],
+    mut x: Vec<Variable>,
+) -> Variable {
+    for Sum { first, linear, fifth, constant } in sums {
+        let linear = linear.unwrap_or([F::ZERO; T]);
+        let terms: Vec<_> = (0..T).map(|i| (x[first + i], linear[i], fifth[i])).filter(|t| t.0 != UNUSED).collect();
+        let [(a, qa, qa5), (b, qb, qb5), ref others @ ..] = terms[..] else { unreachable!("a hash has two inputs") };
+        let mut sum = builder.compute(Gate::ZERO.qa(qa).qa5(qa5).qb(qb).qb5(qb5).qk(*constant), a, b);
+        for &(b, qb, qb5) in others {
+            sum = builder.compute(Gate::ZERO.qa(F::ONE).qb(qb).qb5(qb5), sum, b);
+        }
+        x.push(sum);
+    }
+    x[x.len() - 1]
 }
 
 #[cfg(test)]
@@ -78,7 +89,6 @@ mod tests {
     use ark_crypto_primitives::sponge::{CryptographicSponge, FieldBasedCryptographicSponge};
     use tutti_kernels::{Backend, Scalar};
 
-    use super::derive::reference_constants;
     use super::*;
 
     /// Compares the hash and its gadget with arkworks' round-by-round permutation. Returns the gadget's rows.

@@ -7,10 +7,10 @@
 use ark_ec::twisted_edwards::{Projective, TECurveConfig};
 use ark_ec::{AdditiveGroup, CurveGroup, PrimeGroup};
 use ark_ff::PrimeField;
-use tutti_kernels::{Expr, Formula};
+use tutti_kernels::{Column, Expr, Formula, batch_invert};
 
-use crate::PaymentField;
 use crate::field::Exponent;
+use crate::{PaymentField, Point};
 
 /// An exponent of the base point is read this many bits at a time.
 const BASE_DIGIT_BITS: u32 = 8;
@@ -21,7 +21,7 @@ const DIGITS: usize = 1 << DIGIT_BITS;
 /// The scaled curve.
 pub(crate) struct Curve<F> {
     /// What `x` is scaled by.
-    pub root_of_a: F,
+    root_of_a: F,
     d: F,
     /// The columns `x`, `y` and `d·x·y` of each digit times the base point, for each place of a digit in turn.
     base: [Vec<F>; 3],
@@ -29,7 +29,7 @@ pub(crate) struct Curve<F> {
 
 /// The point `(x/z, y/z)` on each row, with `t = x·y/z`.
 #[derive(Clone, Copy)]
-pub(super) struct Points<'a, F: PaymentField> {
+pub(crate) struct Points<'a, F: PaymentField> {
     pub x: Expr<'a, F>,
     pub y: Expr<'a, F>,
     pub z: Expr<'a, F>,
@@ -40,10 +40,10 @@ pub(super) struct Points<'a, F: PaymentField> {
 type Addend<'a, F> = [Expr<'a, F>; 4];
 
 /// An exponent on each row, as columns of 32 bits, the lowest first.
-pub(super) struct Exponents([Vec<u32>; 8]);
+pub(crate) struct Exponents([Vec<u32>; 8]);
 
 /// A point and an exponent on each row, made ready to multiply.
-pub(super) struct Product<F> {
+pub(crate) struct Product<F> {
     /// For each coordinate of an [`Addend`], each digit times each row's point.
     multiples: [Vec<F>; 4],
     /// Which of those each row adds, for each digit, the highest first.
@@ -69,18 +69,27 @@ impl<F: PaymentField> Curve<F> {
     }
 
     /// The points with these coordinates on the curve as it is before scaling.
-    pub(super) fn points<'a>(&self, formula: &'a Formula<'a, F>, [x, y]: [&'a [F]; 2]) -> Points<'a, F> {
+    pub fn points<'a>(&self, formula: &'a Formula<'a, F>, [x, y]: [&'a [F]; 2]) -> Points<'a, F> {
         let (x, y) = (formula.column(x) * self.root_of_a, formula.column(y));
         Points { x, y, z: formula.constant(F::ONE), t: x * y }
     }
 
+    /// The points on the curve as it is before scaling, from the columns of [`Points::projective`].
+    pub fn affine(&self, [x, y, mut inverses]: [Column<F>; 3]) -> Vec<Point<F>> {
+        batch_invert(&mut inverses);
+        let formula = Formula::new(x.len());
+        let [x, y, inverse] = [&x, &y, &inverses].map(|column| formula.column(column));
+        let [x, y] = formula.collect([x * inverse * (F::ONE / self.root_of_a), y * inverse]);
+        x.iter().zip(y.iter()).map(|(&x, &y)| [x, y]).collect()
+    }
+
     /// Zero on just the rows whose point is on the curve.
-    pub(super) fn equation<'a>(&self, Points { x, y, z, t }: Points<'a, F>) -> Expr<'a, F> {
+    pub fn equation<'a>(&self, Points { x, y, z, t }: Points<'a, F>) -> Expr<'a, F> {
         x.square() + y.square() - z.square() - t.square() * self.d
     }
 
     /// `start`, plus each row's exponent times the base point.
-    pub(super) fn plus_multiple_of_base<'a>(
+    pub fn plus_multiple_of_base<'a>(
         &'a self,
         formula: &'a Formula<'a, F>,
         start: Points<'a, F>,
@@ -96,7 +105,7 @@ impl<F: PaymentField> Curve<F> {
     }
 
     /// Runs `formula`, for a table of each row's small multiples.
-    pub(super) fn product<'a>(
+    pub fn product<'a>(
         &self,
         formula: &'a Formula<'a, F>,
         points: Points<'a, F>,
@@ -140,6 +149,10 @@ impl<'a, F: PaymentField> Points<'a, F> {
     pub fn zero(formula: &'a Formula<'a, F>) -> Self {
         let [zero, one] = [F::ZERO, F::ONE].map(|value| formula.constant(value));
         Points { x: zero, y: one, z: one, t: zero }
+    }
+
+    pub fn projective(self) -> [Expr<'a, F>; 3] {
+        [self.x, self.y, self.z]
     }
 
     /// Seven products, and an eighth if `t` is used.

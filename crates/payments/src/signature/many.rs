@@ -6,7 +6,7 @@
 use ark_ff::AdditiveGroup;
 use rayon::prelude::*;
 use tutti_circuit::batch::{from_word, to_word};
-use tutti_kernels::{Formula, batch_invert};
+use tutti_kernels::Formula;
 
 use super::curve::{Exponents, Points};
 use super::{nonce, reduced};
@@ -14,9 +14,9 @@ use crate::field::Exponent;
 use crate::{Invalid, PaymentField, Point, Signature};
 
 /// Signatures are taken this many at a time. Their tables take 2 KiB each, and should stay in the cache.
-const ROWS_MAX: usize = 1024;
+pub(crate) const ROWS_MAX: usize = 1024;
 /// Below this many signatures, compiling the formulas costs more than it saves.
-const ROWS_MIN: usize = 8;
+pub(crate) const ROWS_MIN: usize = 8;
 
 /// A message, and the key that is to have signed it.
 #[derive(Clone, Copy, Debug)]
@@ -34,23 +34,32 @@ pub(crate) fn verify_all<F: PaymentField>(signed: &[(Statement<F>, Signature<F>)
 }
 
 pub(crate) fn verify_in_lanes<F: PaymentField>(signed: &[(Statement<F>, Signature<F>)]) -> Vec<Result<(), Invalid>> {
-    let curve = &F::constants().curve;
     let columns = challenge_inputs(signed.iter().map(|(statement, signature)| (statement, signature.r8)));
-    let columns @ [r8_x, r8_y, key_x, key_y, _] = columns.each_ref().map(Vec::as_slice);
-    let challenges = F::constants().poseidon5.hash_columns(&columns);
-    let minus_h = Exponents::new::<F>(challenges.into_iter().map(|h| -reduced(h)));
+    let challenges = F::constants().poseidon5.hash_columns(&columns.each_ref().map(Vec::as_slice));
+    answers_in_lanes(&Vec::from_iter(signed.iter().map(|&(it, signature)| (it.key, signature))), &challenges)
+}
+
+/// [`Signature::answers`] for each key and signature, and its challenge.
+pub(crate) fn answers_in_lanes<F: PaymentField>(
+    signed: &[(Point<F>, Signature<F>)],
+    challenges: &[F],
+) -> Vec<Result<(), Invalid>> {
+    let curve = &F::constants().curve;
+    let (r8_x, r8_y, key_x, key_y): (Vec<F>, Vec<F>, Vec<F>, Vec<F>) =
+        signed.iter().map(|(key, Signature { r8, .. })| (r8[0], r8[1], key[0], key[1])).collect();
+    let minus_h = Exponents::new::<F>(challenges.iter().map(|&h| -reduced(h)));
     let s: Vec<Option<Exponent<F>>> = signed.iter().map(|(_, signature)| from_word(&to_word(signature.s))).collect();
     let s_or_zero = Exponents::new::<F>(s.iter().map(|s| s.unwrap_or(Exponent::<F>::ZERO)));
 
     let keys = Formula::new(signed.len());
-    let key = curve.points(&keys, [key_x, key_y]);
+    let key = curve.points(&keys, [&key_x, &key_y]);
     let key8 = key.double().double().double();
     let [key_equation, key8_x] = keys.collect([curve.equation(key), key8.x]);
     let minus_8h_key = curve.product(&keys, key8, &minus_h);
 
     let sums = Formula::new(signed.len());
     let Points { x, y, z, .. } = curve.plus_multiple_of_base(&sums, minus_8h_key.points(&sums), &s_or_zero);
-    let r8 = curve.points(&sums, [r8_x, r8_y]);
+    let r8 = curve.points(&sums, [&r8_x, &r8_y]);
     let [x_error, y_error] = sums.collect([r8.x * z - x, r8.y * z - y]);
 
     let verdict = |row: usize| {
@@ -87,10 +96,8 @@ pub(crate) fn sign_all<F: PaymentField>(drafts: &[(Statement<F>, Exponent<F>)]) 
 pub(crate) fn multiples_of_base_in_lanes<F: PaymentField>(exponents: &[Exponent<F>]) -> Vec<Point<F>> {
     let (curve, words) = (&F::constants().curve, Exponents::new::<F>(exponents.iter().copied()));
     let formula = Formula::new(exponents.len());
-    let Points { x, y, z, .. } = curve.plus_multiple_of_base(&formula, Points::zero(&formula), &words);
-    let [x, y, mut inverses] = formula.collect([x, y * curve.root_of_a, z * curve.root_of_a]);
-    batch_invert(&mut inverses);
-    (0..exponents.len()).map(|row| [x[row] * inverses[row], y[row] * inverses[row]]).collect()
+    let multiples = curve.plus_multiple_of_base(&formula, Points::zero(&formula), &words);
+    curve.affine(formula.collect(multiples.projective()))
 }
 
 /// The columns that `h` is the hash of, from each statement and its `R8`.

@@ -1,0 +1,58 @@
+//! What the parts of the circuit `rollup` cost, beside those of `payments`: the least time of several runs, on one thread.
+//!
+//! `cargo run --release -p tutti-payments --example measure_parts`
+
+use std::hint::black_box;
+use std::time::Instant;
+
+use ark_ff::Field;
+use tutti_circuit::Circuit;
+use tutti_kernels::Backend;
+use tutti_payments::parts::group::Group;
+use tutti_payments::parts::signature::{Secret, sign_all, verify_all};
+use tutti_payments::parts::{Fr, hash};
+use tutti_payments::{CHAIN_ID_DEFAULT, Params, Payments, Role, State, Traffic, generate};
+
+const ROWS_LOG2: u32 = 18;
+const SIGNATURES: usize = 4096;
+
+fn main() {
+    let drafts = Vec::from_iter((1..=SIGNATURES as u64).map(|k| (Secret::from(k).inverse().unwrap(), Fr::from(k))));
+    let signed = sign_all(&drafts);
+    let (left, right): (Vec<_>, Vec<_>) = signed.iter().map(|signed| (signed.key, signed.signature.s)).unzip();
+    let group = Group::new(Group::places_max(ROWS_LOG2));
+
+    let params = Params::new(ROWS_LOG2, 4096, Some(1024)).with_best_cut::<Fr>(None).unwrap();
+    let payments = Payments::<Fr>::new(params).unwrap();
+    let batch = generate(&mut State::for_tests(1 << 14, CHAIN_ID_DEFAULT), &payments, Traffic::default());
+    let inputs = payments.split(&batch).unwrap().inputs;
+
+    for backend in Backend::available() {
+        println!("\n{backend}");
+        backend.run(1, || {
+            time("a hash in a chain", 1000, || right[..1000].iter().copied().reduce(hash::compress));
+            for count in [2, 4, 16, 32, 63, 64, 256, SIGNATURES] {
+                time(&format!("a hash among {count}"), count, || hash::compress_all(&left[..count], &right[..count]));
+            }
+            time("signing", SIGNATURES, || sign_all(&drafts));
+            time("checking alone", 1, || signed[0].verify());
+            for count in [8, 64, SIGNATURES] {
+                time(&format!("checking among {count}"), count, || verify_all(&signed[..count]));
+            }
+            time("a group's witness", 1, || group.witness(Fr::ONE, &signed[..group.places() as usize]));
+            for role in [Role::Signatures, Role::Slots] {
+                let slice = (0..).find(|&slice| payments.role(slice) == role).unwrap();
+                time(&format!("payments: {role:?}"), 1, || payments.witness(slice, &inputs[slice as usize]).unwrap());
+            }
+        });
+    }
+}
+
+fn time<T>(what: &str, count: usize, work: impl Fn() -> T) {
+    let once = |_| {
+        let start = Instant::now();
+        black_box(work());
+        start.elapsed()
+    };
+    println!("{what:24}{:10.2} µs", (0..9).map(once).min().unwrap().as_secs_f64() * 1e6 / count as f64);
+}
