@@ -110,18 +110,6 @@ impl Node {
             record: Bytes::new(),
             warnings: BTreeMap::new(),
         };
-        let (
-            role,
-            doubts,
-            is_surveyed,
-            is_probed,
-            wants_survey,
-            marked,
-            body_fault,
-            is_closed,
-            has_panicked,
-            is_salvaging,
-        ) = Default::default();
         let log = Log { earlier_ids: options.earlier_ids.clone(), ..Log::new(sources, options.cache.clone()) };
         let status = Mutex::new(status);
         Node {
@@ -131,16 +119,16 @@ impl Node {
             mirror,
             log,
             status,
-            role,
-            doubts,
-            is_surveyed,
-            is_probed,
-            wants_survey,
-            marked,
-            body_fault,
-            is_closed,
-            has_panicked,
-            is_salvaging,
+            role: Signal::default(),
+            doubts: Signal::default(),
+            is_surveyed: Signal::default(),
+            is_probed: Signal::default(),
+            wants_survey: Signal::default(),
+            marked: Signal::default(),
+            body_fault: Signal::default(),
+            is_closed: Signal::default(),
+            has_panicked: Signal::default(),
+            is_salvaging: Signal::default(),
         }
     }
 
