@@ -138,4 +138,22 @@ pub enum Invalid {
     SignatureUnreduced,
     #[error("its signature is not the sender's, for this payment on this chain")]
     Signature,
+    #[error(transparent)]
+    Unsigned(#[from] crate::parts::signature::BadSignature),
+    #[error("account {index} has no key, so it cannot sign")]
+    NoKey { index: u32 },
+    #[error("its amount of {amount} has more than {} bits", crate::AMOUNT_BITS)]
+    Amount { amount: u64 },
+    #[error("its fee of {fee} has more than {} bits", crate::FEE_BITS)]
+    Fee { fee: u32 },
+    #[error("a request has no fee")]
+    FeeOnRequest,
+    #[error("it takes {amount}, and an exit must take the whole balance of {balance}")]
+    PartialExit { amount: u64, balance: u64 },
+    #[error("account {index} has a key already")]
+    HasKey { index: u32 },
+    #[error("its key is 0, which stands for no key")]
+    KeyOfZero,
+    #[error("account {index} would have a balance of more than {} bits", crate::AMOUNT_BITS)]
+    Balance { index: u32 },
 }

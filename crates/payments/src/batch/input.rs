@@ -14,7 +14,7 @@ use crate::{Checkpoint, Role, Rules};
 
 /// The input of a slice with slots or of a plain slice, decoded.
 pub(crate) struct Input<R: Rules> {
-    slots: Range<u64>,
+    pub slots: Range<u64>,
     /// For slice 0, the batch's last checkpoint.
     pub last: Option<Checkpoint<R::Field>>,
     /// One more than there are sections.

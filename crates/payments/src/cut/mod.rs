@@ -18,7 +18,7 @@ mod layout;
 mod map;
 pub(crate) mod memory;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 pub(crate) use late::LateSlices;
 pub(crate) use layout::CutKinds;

@@ -145,5 +145,7 @@ mod tests {
     fn the_counts_are_those_of_the_steps() {
         compare::<ark_bls12_381::Fr>(true, [9, 15, 8], 17, 12);
         compare::<ark_bn254::Fr>(false, [3, 5, 2], 4, 1);
+        compare::<crate::RollupRules>(true, [8, 16, 8], 17, 134);
+        compare::<crate::RollupRules>(true, [1, 5, 2], 4, 2);
     }
 }

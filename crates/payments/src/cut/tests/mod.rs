@@ -3,7 +3,7 @@
 mod batches;
 mod forger;
 mod rules;
-mod system;
+pub mod system;
 mod ties;
 
 use ark_bls12_381::Fr;

@@ -1,14 +1,14 @@
 //! Every tie that docs/cut-tree.md relies on is in the links of each size. The list is made by walking the slices in
 //! order, and shares none of the layout's arithmetic.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 
 use ark_bls12_381::Fr;
 use tutti_circuit::{AtSize, Circuit, Port, Ports, Variable};
 
 use super::CUT;
 use crate::gadgets::TUPLE_VALUES;
-use crate::{Cut, Params, PaymentField, Payments, Role};
+use crate::{Cut, Design, Params, PaymentField, Payments, Role, Rollup};
 
 /// Each linked port, and the port that stands for its cycle.
 fn cycles<F: PaymentField>(size: &AtSize<F>) -> HashMap<Port, Port> {
@@ -32,7 +32,7 @@ fn cycles<F: PaymentField>(size: &AtSize<F>) -> HashMap<Port, Port> {
 }
 
 /// The pairs of ports that must be equal, if so many slices are active.
-fn needed<F: PaymentField>(circuit: &Payments<F>, active: u32) -> Vec<(Port, Port)> {
+fn needed<R: Design>(circuit: &Payments<R>, active: u32) -> Vec<(Port, Port)> {
     let (kinds, (head_steps, head)) = (circuit.cut_kinds.get().unwrap(), &circuit.cut_parts().unwrap().1.head);
     let ports = |role| &kinds.of(role).ports;
     let slices = |role| (0..active).filter(move |&slice| circuit.role(slice) == role);
@@ -54,7 +54,10 @@ fn needed<F: PaymentField>(circuit: &Payments<F>, active: u32) -> Vec<(Port, Por
         port
     };
     let mut ends = Vec::new();
-    for (k, first) in [public(1)].into_iter().chain(head.first_clock.iter().copied().map(in_head)).enumerate() {
+    let domain = R::CARRIES_DOMAIN.then(|| public(7));
+    for (k, first) in
+        [public(1)].into_iter().chain(head.first_clock.iter().copied().map(in_head)).chain(domain).enumerate()
+    {
         ends.push((carry(first, k, &[Role::Slots]), in_head(head.end[k])));
     }
     let [_, _, reads, writes] =
@@ -64,6 +67,11 @@ fn needed<F: PaymentField>(circuit: &Payments<F>, active: u32) -> Vec<(Port, Por
         carry(public(4), 4, &[Role::Collector]);
         let [sum, count, ..] = [0, 1, 2, 3].map(|k| carry(in_head(head.evaluation[k]), 5 + k, &[Role::Collector]));
         ends.extend([(sum, public(5)), (count, public(6))]);
+    }
+    if R::HAS_TALLY {
+        let [timings_hash, bridge_value] = [0, 1].map(|k| carry(in_head(head.tally[k]), 9 + k, &[Role::Collector]));
+        ends.extend([(timings_hash, in_head(head.hashed[1])), (bridge_value, public(9))]);
+        ends.extend([(public(1), in_head(head.hashed[0])), (in_head(head.end[4]), public(8))]);
     }
     pairs.extend(ends.into_iter().chain([(reads, writes), (in_head(head.end[0]), public(3))]));
     for roots in [head.roots, head.claimed_roots] {
@@ -76,17 +84,16 @@ fn needed<F: PaymentField>(circuit: &Payments<F>, active: u32) -> Vec<(Port, Por
     pairs.extend(spare.as_chunks().0.iter().map(|&[_, _, times, _]| (times, zero_beside(times))));
 
     let (slots, collected) = (shared(Role::Slots), shared(Role::Collector));
-    let (slots, real_and_record) =
-        (slots.chunks(ports(Role::Slots).shared[0].len()), 1 + usize::from(circuit.has_blobs()));
-    let mut collected = collected.chunks(real_and_record + TUPLE_VALUES);
-    for slot in slots {
+    let before_tuples = 1 + usize::from(circuit.has_blobs()) + 3 * usize::from(R::HAS_TALLY);
+    let mut collected = collected.chunks(before_tuples + TUPLE_VALUES);
+    for slot in slots.chunks(ports(Role::Slots).shared[0].len() / R::SLOTS_PER_STEP as usize) {
         pairs.extend(slot.iter().rev().copied().zip(collected.next().unwrap().iter().rev().copied()));
     }
-    pairs.extend(collected.flat_map(|unfed| &unfed[..real_and_record]).map(|&port| (port, zero_beside(port))));
+    pairs.extend(collected.flat_map(|unfed| &unfed[..before_tuples]).map(|&port| (port, zero_beside(port))));
     pairs
 }
 
-fn assert_tied<F: PaymentField>(circuit: &Payments<F>) {
+fn assert_tied<R: Design>(circuit: &Payments<R>) {
     for size in AtSize::all(circuit) {
         let (cycles, active) = (cycles(&size), size.shape().active);
         let cycle = |port: Port| *cycles.get(&port).unwrap_or(&port);
@@ -94,19 +101,26 @@ fn assert_tied<F: PaymentField>(circuit: &Payments<F>) {
             assert_eq!(cycle(from), cycle(to), "with {active} slices, {from:?} is not tied to {to:?}");
         }
 
-        // Each slot's whole claim goes to one step of a plain slice.
-        let Some((plain, _)) = &circuit.signatures else { continue };
-        let steps = |role| {
-            let shared = &circuit.cut_kinds.get().unwrap().of(role).ports.shared;
+        // Each slot's whole claim goes to one place of a plain slice, in order. Any other place's multipliers are zero.
+        if circuit.signatures.is_none() {
+            continue;
+        }
+        let ports = |role| &circuit.cut_kinds.get().unwrap().of(role).ports;
+        let each = |role, values: usize| {
             let of = move |slice| {
-                shared.iter().map(move |step| Vec::from_iter(step.iter().map(|&port| cycle((slice, port)))))
+                let claims = ports(role).shared.iter().flat_map(move |step| step.chunks(values));
+                claims.map(move |ports| (slice, Vec::from_iter(ports.iter().map(|&port| cycle((slice, port))))))
             };
             (0..active).filter(move |&slice| circuit.role(slice) == role).flat_map(of)
         };
-        let checked: HashSet<_> = steps(Role::Signatures).collect();
-        for slot in steps(Role::Slots) {
-            assert!(checked.contains(&slot[..plain.step().shared.len()]), "no plain slice checks {slot:?}");
+        let mut slots = each(Role::Slots, ports(Role::Slots).shared[0].len() / R::SLOTS_PER_STEP as usize).peekable();
+        for (slice, place) in each(Role::Signatures, R::CLAIM_VALUES) {
+            if slots.next_if(|(_, slot)| slot[..R::CLAIM_VALUES] == place).is_none() {
+                let is_zero = |&port: &Port| port == cycle((slice, ports(Role::Signatures).public[0]));
+                assert!(place[R::MULTIPLIERS].iter().all(is_zero), "slice {slice} has a free place");
+            }
         }
+        assert_eq!(slots.next(), None, "no plain slice checks this slot");
     }
 }
 
@@ -121,4 +135,13 @@ fn each_size_has_every_tie_across_several_collectors() {
         assert!(circuit.cut_parts().unwrap().0.collectors().len() >= 3);
         assert_tied(&circuit);
     }
+}
+
+#[test]
+fn each_size_of_rollup_has_every_tie_across_several_collectors() {
+    let cut = Some(Cut { entries_log2: 8, ..CUT });
+    let params = Params { per_slice: Some(4), cut, sizes: 4, ..Params::new(15, 1024, Some(1201)).for_rollup() };
+    let circuit = Rollup::new(params).unwrap();
+    assert!(circuit.cut_parts().unwrap().0.collectors().len() >= 3);
+    assert_tied(&circuit);
 }
