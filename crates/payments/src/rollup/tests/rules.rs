@@ -88,11 +88,11 @@ fn a_slot_has_one_kind() {
         // The receiver gains twice what the sender loses.
         let kinds = [2, -1, 0, 0, 0].map(Fr::from);
         stopped_only_by("kind is bits", empty.clone().apply(last, Draft { kinds, ..of_thief(Payment, 60) }));
-        // A payment that is a deposit too costs nothing. Its `real` is 2, so no fingerprint matches either.
+        // A payment that is a deposit too costs nothing. Its `real` is 2, which two other rules refuse as well.
         let kinds = [1, 0, 0, 1, 0].map(Fr::from);
         assert_eq!(
             empty.apply(last, Draft { kinds, ..of_thief(Payment, 60) }).prove().broken,
-            ["one kind at most", PRODUCTS]
+            ["one kind at most", "padding has no record", PRODUCTS]
         );
     });
 }
