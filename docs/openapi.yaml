@@ -36,7 +36,7 @@ paths:
         The body may be streamed, with chunked encoding, as slowly as the batch fills. The upload is *open* until its body
         ends, which is its *seal*. Workers start on the parts that have come, but only the seal saves the batch and gives
         it an id, and the queue's deadline runs from then. A body that cannot become a batch may be refused before its
-        end. If the connection is lost, send the body again from its start: workers keep their work on it for 15 s.
+        end. If the connection is lost, send the body again, or resume it at `/v1/uploads`: workers keep their work on it for 15 s.
 
         Where the circuit carries a state, a batch fails in its turn unless it starts where the last proof ended. A
         batch that is sent after another was acknowledged gets a later id. Uploads that overlap have no promised order,
@@ -204,6 +204,67 @@ paths:
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/Problem" }
         "503": { $ref: "#/components/responses/Retry" }
+  /v1/uploads/{id}:
+    get:
+      operationId: getUpload
+      summary: How many of an upload's first bytes this coordinator holds
+      description: >-
+        Every coordinator holds the whole MiBs of an upload that the leader has passed on, until 15 s after that upload is saved
+        or breaks off. Only the same token finds them, with the same id and `Idempotency-Key`. The offset may differ between
+        coordinators, and may fall, so keep the whole body. `HEAD` gives the same answer.
+      parameters: &getUploadParameters
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/AtLeast"
+      responses: &getUploadResponses
+        "204":
+          description: The offset, which is 0 if nothing is held.
+          headers:
+            Upload-Offset: { schema: { type: integer, minimum: 0 } }
+        "400": { $ref: "#/components/responses/Problem" }
+        "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NoSuchQueue" }
+        "503": { $ref: "#/components/responses/Retry" }
+    patch:
+      operationId: resumeUpload
+      summary: As PUT /v1/batches/{id}, with a body that leaves its first bytes out
+      description: >-
+        The body is all the rest of the batch, and may be streamed. The draft's type `application/partial-upload` does as well as
+        any. An answer with `Upload-Complete: ?1` is the `PUT`'s. A 409 with `Upload-Complete: ?0` says only that those bytes are
+        not held: send the body from its start, or from that answer's `Upload-Offset`.
+      parameters: &resumeUploadParameters
+        - $ref: "#/components/parameters/Id"
+        - $ref: "#/components/parameters/Rewind"
+        - $ref: "#/components/parameters/RewindFrom"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/UploadOffset"
+        - $ref: "#/components/parameters/UploadComplete"
+        - $ref: "#/components/parameters/PrefixDigest"
+        - $ref: "#/components/parameters/ReprDigest"
+      requestBody: *submitBatchBody
+      responses: *putBatchResponses
+  /v1/uploads:
+    get:
+      operationId: getKeyedUpload
+      summary: As GET /v1/uploads/{id}, for a POST with this Idempotency-Key
+      parameters: &getKeyedUploadParameters
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/AtLeast"
+      responses: *getUploadResponses
+    patch:
+      operationId: resumeKeyedUpload
+      summary: As PATCH /v1/uploads/{id}, for a POST with this Idempotency-Key
+      parameters: &resumeKeyedUploadParameters
+        - $ref: "#/components/parameters/Rewind"
+        - $ref: "#/components/parameters/RewindFrom"
+        - $ref: "#/components/parameters/IdempotencyKey"
+        - $ref: "#/components/parameters/UploadOffset"
+        - $ref: "#/components/parameters/UploadComplete"
+        - $ref: "#/components/parameters/PrefixDigest"
+        - $ref: "#/components/parameters/ReprDigest"
+      requestBody: *submitBatchBody
+      responses: *submitBatchResponses
   /v1/outcomes:
     get:
       operationId: listOutcomes
@@ -523,6 +584,32 @@ paths:
       summary: As GET /v1/batches/{id}/timeline, for this queue
       parameters: *getTimelineParameters
       responses: *getTimelineResponses
+  /v1/queues/{queue}/uploads/{id}:
+    parameters: *inQueue
+    get:
+      operationId: getUploadInQueue
+      summary: As GET /v1/uploads/{id}, for this queue
+      parameters: *getUploadParameters
+      responses: *getUploadResponses
+    patch:
+      operationId: resumeUploadInQueue
+      summary: As PATCH /v1/uploads/{id}, for this queue
+      parameters: *resumeUploadParameters
+      requestBody: *submitBatchBody
+      responses: *putBatchResponses
+  /v1/queues/{queue}/uploads:
+    parameters: *inQueue
+    get:
+      operationId: getKeyedUploadInQueue
+      summary: As GET /v1/uploads, for this queue
+      parameters: *getKeyedUploadParameters
+      responses: *getUploadResponses
+    patch:
+      operationId: resumeKeyedUploadInQueue
+      summary: As PATCH /v1/uploads, for this queue
+      parameters: *resumeKeyedUploadParameters
+      requestBody: *submitBatchBody
+      responses: *submitBatchResponses
   /v1/queues/{queue}/outcomes:
     parameters: *inQueue
     get:
@@ -692,7 +779,7 @@ paths:
       description: It turns to 503 within 3 s of losing the archive or the leader, if its workers all serve another ledger, or if it could not save a batch. A shortage of workers does not change it, but a lone coordinator that needs workers waits for its first.
       security: []
       responses:
-        "200": { description: It can. }
+        "200": { description: "It can. A caller with a token is told `Tutti-Role`: `leader`, `standby`, or `cut-off` if it has not lately heard most coordinators." }
         "503": { $ref: "#/components/responses/Retry" }
   /openapi.yaml:
     get:
@@ -750,6 +837,29 @@ components:
       description: >-
         The body's SHA-256 in base64, as `sha-256=:DIGEST:` (RFC 9530). A body that does not match gets 503, and is not
         saved. A streamed body may have it as a trailer, after the header `Trailer: Content-Digest`.
+      schema: { type: string }
+    UploadOffset:
+      name: Upload-Offset
+      in: header
+      required: true
+      description: How many bytes the body leaves out. Any number will do that is no more than the coordinator holds.
+      schema: { type: integer, minimum: 0 }
+    UploadComplete:
+      name: Upload-Complete
+      in: header
+      required: true
+      description: It must be `?1`, since the end of the body seals the batch.
+      schema: { type: string }
+    PrefixDigest:
+      name: Tutti-Prefix-Digest
+      in: header
+      required: true
+      description: The SHA-256 of the bytes that are left out, spelt as a `Content-Digest`. No other bytes are put in their place.
+      schema: { type: string }
+    ReprDigest:
+      name: Repr-Digest
+      in: header
+      description: The `Content-Digest` that the whole body would have had.
       schema: { type: string }
     Queue:
       name: queue

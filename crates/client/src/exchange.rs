@@ -11,11 +11,13 @@ use reqwest::{Method, RequestBuilder, Response, StatusCode, header};
 use rustls::CertificateError;
 use tokio::time::{Instant, sleep, sleep_until};
 use tutti_api::{
-    Acknowledgement, CONTENT_DIGEST, LEDGER_HEADER, NO_SUCH_BATCH, Problem, TICKET_HEADER, UPLOAD_BROKE_OFF,
+    Acknowledgement, CONTENT_DIGEST, LEDGER_HEADER, NO_SUCH_BATCH, PREFIX_DIGEST, Problem, REPR_DIGEST, TICKET_HEADER,
+    UPLOAD_BROKE_OFF, UPLOAD_COMPLETE, UPLOAD_OFFSET,
 };
 
 use crate::progress::{CHUNK_BYTES, Progress};
 use crate::request::{Body, Request};
+use crate::resume::Skipped;
 use crate::{Client, Error};
 
 /// An attempt times out after this many hedge delays, on top of its long poll's time. One that goes on sending holds
@@ -26,6 +28,8 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(24 * 3600);
 /// One attempt asks again with a newer ticket this often. Each means that another change has come first.
 const TICKETS_MAX: u32 = 8;
+/// Stands for any answer after which a resumed upload must be sent from its start. No coordinator gives it.
+const NOT_RESUMED: u16 = 416;
 const ANSWER_BYTES_MAX: usize = 64 << 20;
 /// How a coordinator's 404s for a batch begin.
 const DENIALS: [&str; 3] = [NO_SUCH_BATCH, "there is no queue", "a queue's name has"];
@@ -63,59 +67,94 @@ pub(crate) enum AttemptError {
 impl Client {
     /// Sends a request and reads its answer, within a time that counts from when its body is complete, and from when a
     /// part of either last moved.
-    pub(crate) async fn exchange(&self, coordinator: usize, request: &Request) -> Result<Bytes, AttemptError> {
-        self.exchange_with(coordinator, request, Progress::default()).await
-    }
-
-    pub(crate) async fn exchange_with(
+    pub(crate) async fn exchange(
         &self,
         coordinator: usize,
         request: &Request,
         progress: Progress,
     ) -> Result<Bytes, AttemptError> {
-        match self.exchange_once(coordinator, request, &progress).await {
+        let skipped = if request.is_batch { self.held_by(coordinator, request).await } else { None };
+        match self.exchange_once(coordinator, request, skipped, &progress).await {
+            Err(AttemptError::Rejected { status: NOT_RESUMED, .. }) => {}
             // An open batch has no digest, so it can be refused for damage that a second copy would not have.
             Err(
                 AttemptError::Rejected { status: 400 | 413 | 422, .. } | AttemptError::Final(Error::IdIsTaken { .. }),
-            ) if matches!(request.body, Body::Open(_)) => self.exchange_once(coordinator, request, &progress).await,
-            answer => answer,
+            ) if matches!(request.body, Body::Open(_)) => {}
+            answer => return answer,
         }
+        self.exchange_once(coordinator, request, None, &progress).await
+    }
+
+    /// A request with the headers that say whose it is.
+    pub(crate) fn http_request(&self, coordinator: usize, of: &Request, method: Method, path: &str) -> RequestBuilder {
+        let url = format!("{}/{path}", self.urls[coordinator].as_str().trim_end_matches('/'));
+        let mut http = self.http.request(method, url).bearer_auth(&self.token);
+        if let Some(key) = &of.idempotency_key {
+            http = http.header("idempotency-key", key);
+        }
+        if let Some(ledger) = self.ledger {
+            http = http.header(LEDGER_HEADER, ledger.to_string());
+        }
+        http
+    }
+
+    /// The headers of the answer, if that is a success.
+    pub(crate) async fn headers_of(&self, http: RequestBuilder) -> Option<header::HeaderMap> {
+        let mut response = self.of_its_ledger(http.send().await.ok()?).ok().filter(|it| it.status().is_success())?;
+        while response.chunk().await.ok()?.is_some() {} // Only then does the connection serve again.
+        Some(std::mem::take(response.headers_mut()))
     }
 
     async fn exchange_once(
         &self,
         coordinator: usize,
         request: &Request,
+        skipped: Option<Skipped>,
         progress: &Progress,
     ) -> Result<Bytes, AttemptError> {
-        let mut url = format!("{}/{}", self.urls[coordinator].as_str().trim_end_matches('/'), request.path);
+        let mut path = request.path.clone();
         if self.at_least > 0 && request.method == Method::GET && self.is_in_queue(&request.path) {
-            url += &format!("{}at-least={}", if request.path.contains('?') { '&' } else { '?' }, self.at_least);
+            path += &format!("{}at-least={}", if request.path.contains('?') { '&' } else { '?' }, self.at_least);
         }
-        let mut http = self.http.request(request.method.clone(), url).bearer_auth(&self.token);
-        if let Some(key) = &request.idempotency_key {
-            http = http.header("idempotency-key", key);
-        }
-        if let Some(ledger) = self.ledger {
-            http = http.header(LEDGER_HEADER, ledger.to_string());
-        }
+        let (mut http, content_type, digest_header) = match skipped {
+            None => {
+                let http = self.http_request(coordinator, request, request.method.clone(), &path);
+                (http, "application/octet-stream", CONTENT_DIGEST)
+            }
+            Some(Skipped { bytes, digest }) => {
+                let http = self.http_request(coordinator, request, Method::PATCH, &request.upload_path());
+                let http = http.header(UPLOAD_OFFSET, bytes).header(PREFIX_DIGEST, digest.to_string());
+                (http.header(UPLOAD_COMPLETE, "?1"), "application/partial-upload", REPR_DIGEST)
+            }
+        };
         if request.is_batch {
-            http = http.header(header::CONTENT_TYPE, "application/octet-stream");
+            http = http.header(header::CONTENT_TYPE, content_type);
         }
         if let Some(digest) = request.digest {
-            http = http.header(CONTENT_DIGEST, digest.to_string());
+            http = http.header(digest_header, digest.to_string());
         }
+        let offset = skipped.map_or(0, |skipped| skipped.bytes);
+        progress.begin_at(offset);
         let (http, _sending) = match &request.body {
             Body::Whole(_) if request.method != Method::POST && !request.is_batch => (http, None),
             Body::Whole(body) if body.len() <= CHUNK_BYTES => (http.body(body.clone()), None),
             Body::Whole(body) => {
-                let parts = progress.track(futures::stream::iter([Ok(body.clone())]));
-                (http.header(header::CONTENT_LENGTH, body.len()).body(reqwest::Body::wrap_stream(parts)), None)
+                let parts = progress.track(futures::stream::iter([Ok(body.slice(offset..))]));
+                (http.header(header::CONTENT_LENGTH, body.len() - offset).body(reqwest::Body::wrap_stream(parts)), None)
             }
             Body::Open(body) => {
-                let (body, sending) = body.to_http(progress);
+                let (body, sending) = body.to_http(offset, progress);
                 (http.body(body), Some(sending))
             }
+        };
+        let answer = async {
+            let response = self.of_its_ledger(send(request, http).await?)?;
+            // The coordinator lacks those bytes after all, or a gateway does not pass the method on.
+            let is_refused = response.status().is_client_error() || response.status() == StatusCode::NOT_IMPLEMENTED;
+            if skipped.is_some() && is_refused && response.headers().get(UPLOAD_COMPLETE).is_none_or(|it| it != "?1") {
+                return Err(AttemptError::Rejected { status: NOT_RESUMED, detail: String::new() });
+            }
+            read(request, self.at_least, response, progress).await
         };
         let too_late = async {
             request.sealed().await.map_err(AttemptError::Final)?;
@@ -130,9 +169,7 @@ impl Client {
         };
         tokio::select! {
             biased;
-            result = async { read(request, self.at_least, self.of_its_ledger(send(request, http).await?)?, progress).await } => {
-                result.map_err(|error| self.doubt_a_denial(request, error))
-            }
+            result = answer => result.map_err(|error| self.doubt_a_denial(request, error)),
             result = too_late => result,
         }
     }

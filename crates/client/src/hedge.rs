@@ -23,7 +23,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use crate::exchange::{ATTEMPT_HEDGE_DELAYS_MAX, AttemptError, RETRY_PAUSE};
 use crate::lag::{Lag, PROBE_PERIOD};
-use crate::progress::{CHUNK_BYTES, Progress};
+use crate::progress::Progress;
 use crate::request::{Body, Request};
 use crate::{Client, Error};
 
@@ -56,7 +56,7 @@ impl Client {
         let mut sealed_at = matches!(request.body, Body::Whole(_)).then_some(start);
         // Before this time, no attempt starts while another is in flight.
         let mut hedge_from = start;
-        let mut untried = (0..count).map(|turn| (first + turn) % count).peekable();
+        let mut untried = Vec::from_iter((0..count).map(|turn| (first + turn) % count));
         let mut next_turn = start;
         let mut retries: Vec<(Instant, usize)> = Vec::new();
         // After a 429, no coordinator is asked before this time.
@@ -74,7 +74,7 @@ impl Client {
         let mut is_in_doubt = false;
         loop {
             // The next attempt is the earlier of a first try at another coordinator and a retry.
-            let turn = untried.peek().map(|&k| (next_turn, k));
+            let turn = untried.first().map(|&k| (next_turn, k));
             let repeat = retries.iter().min().copied();
             let is_open_and_sending = sealed_at.is_none() && !in_flight.is_empty();
             let give_up_at = sealed_at.unwrap_or(start) + self.patience + request.long_poll_time;
@@ -177,13 +177,15 @@ impl Client {
                     tokio::select! {
                         biased;
                         () = after_hedge_delay => {}
-                        () = self.until_all_lag(sealed_at, &progress), if request.bytes() > CHUNK_BYTES => {
+                        () = self.until_all_lag(request, sealed_at, &progress), if request.is_batch => {
                             sleep_until(if due == turn { quiet_until } else { quiet_until.max(due_at) }).await;
                         }
                     }
                 }, if due.is_some() => {
-                    let (_, coordinator) = due.expect("the branch is enabled");
-                    untried.next_if_eq(&coordinator);
+                    let is_free = |k: &usize| untried.contains(k) || retries.iter().any(|it| it.1 == *k && it.0 <= Instant::now());
+                    let (_, next) = due.expect("the branch is enabled");
+                    let coordinator = request.replace_leader(None).filter(is_free).unwrap_or(next);
+                    untried.retain(|&k| k != coordinator);
                     retries.retain(|&(_, k)| k != coordinator);
                     in_flight.push(self.attempt_with(coordinator, request, progress.entry(coordinator).or_default().clone()));
                     attempts += 1;
@@ -215,7 +217,7 @@ impl Client {
                     self.until_another_is_ready(coordinator).await;
                 };
                 tokio::select! {
-                    _ = self.until_lagging(coordinator) => {}
+                    _ = self.until_lagging(coordinator, request) => {}
                     () = too_long => {}
                 }
             }
@@ -227,19 +229,19 @@ impl Client {
 
     /// Waits until each upload in flight is held up by its own coordinator, and not by the client's link. A large body's
     /// hedge delay is seconds long, and an upload into a slow zone may go on moving for minutes.
-    async fn until_all_lag(&self, sealed_at: Instant, uploads: &BTreeMap<usize, Progress>) {
-        join_all(uploads.iter().map(|(&to, progress)| self.until_held_up(to, sealed_at, progress))).await;
+    async fn until_all_lag(&self, request: &Request, sealed_at: Instant, uploads: &BTreeMap<usize, Progress>) {
+        join_all(uploads.iter().map(|(&to, progress)| self.until_held_up(to, request, sealed_at, progress))).await;
     }
 
     /// A full link may lose the questions to a sound coordinator. So silence counts only while the upload stands still.
-    async fn until_held_up(&self, coordinator: usize, sealed_at: Instant, progress: &Progress) {
+    async fn until_held_up(&self, coordinator: usize, request: &Request, sealed_at: Instant, progress: &Progress) {
         sleep(PROBE_PERIOD).await; // Most uploads are answered sooner.
         loop {
             let bytes_sent = progress.bytes_sent();
-            let lag = self.until_lagging(coordinator).await;
+            let lag = self.until_lagging(coordinator, request).await;
             let pause = progress.last_sent_at().unwrap_or(sealed_at).elapsed();
             let stands_still = progress.bytes_sent() == bytes_sent && pause >= progress.time_sending_since(sealed_at);
-            if lag == Lag::Slow || stands_still {
+            if lag != Lag::Silent || stands_still {
                 return;
             }
         }
@@ -270,12 +272,12 @@ impl Client {
             tokio::select! {
                 biased;
                 _ = request.sealed() => None,
-                lag = self.until_lagging(coordinator) => Some(lag),
+                lag = self.until_lagging(coordinator, request) => Some(lag),
             }
         };
         let result = tokio::select! {
             biased;
-            result = self.exchange_with(coordinator, request, progress) => result,
+            result = self.exchange(coordinator, request, progress) => result,
             Some(lag) = lag_while_open => Err(AttemptError::Failed(format!("{} {lag}", self.urls[coordinator]))),
         };
         (coordinator, result)

@@ -1,17 +1,25 @@
-//! Noticing that the coordinator which has an upload is silent or slow, while another is not.
+//! Noticing that the coordinator which has an upload is silent, slow or replaced, while another is not.
 
 use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
+use reqwest::Method;
 use tokio::time::sleep;
+use tutti_api::{ROLE_HEADER, Role};
 
 use crate::Client;
 use crate::request::Request;
 
 /// The pause between two questions to the coordinator that has an upload, to see that it is still there.
-pub(crate) const PROBE_PERIOD: Duration = Duration::from_millis(250);
-/// How long it gets to answer before the others are asked. That is about as long as a change of leader takes.
+pub(crate) const PROBE_PERIOD: Duration = Duration::from_millis(100);
+/// A question that has had no answer for this long is asked again, on a new connection.
+const PROBE_TIME_MAX: Duration = Duration::from_secs(30);
+/// How long it gets to answer before it is left for any other.
 const SILENCE_MAX: Duration = Duration::from_secs(1);
+/// The same, before it is left for one that leads. With a pause before, that is less than a change of leader takes.
+const SILENCE_BESIDE_LEADER_MAX: Duration = Duration::from_millis(200);
+/// How often the others are then asked whether they lead.
+const SEARCH_PERIOD: Duration = Duration::from_millis(20);
 /// A coordinator is slow if another answers first, though asked this much later, so many times in a row.
 const HEAD_START: Duration = Duration::from_millis(100);
 const SLOW_ANSWERS_MAX: u32 = 6;
@@ -22,6 +30,8 @@ pub(crate) enum Lag {
     Silent,
     #[error("answers slowly")]
     Slow,
+    #[error("has been replaced, or is cut off from the leader")]
+    Replaced,
 }
 
 impl Client {
@@ -30,8 +40,8 @@ impl Client {
     /// A coordinator owes an open batch no answer, so the upload itself cannot show that it is paused or cut off. It
     /// counts as silent only if another answers a question that was asked later. So a slow link, or the loss of all
     /// coordinators, does not make the client start again.
-    pub(crate) async fn until_lagging(&self, coordinator: usize) -> Lag {
-        let mut slow_answers = 0;
+    pub(crate) async fn until_lagging(&self, coordinator: usize, request: &Request) -> Lag {
+        let (mut slow_answers, mut role) = (0, None);
         while slow_answers < SLOW_ANSWERS_MAX {
             let mut was_overtaken = false;
             let another_is_ready = async {
@@ -42,15 +52,26 @@ impl Client {
                 silence.await;
                 self.until_another_is_ready(coordinator).await
             };
+            let is_cut_off = role == Some(Role::CutOff);
+            let another_leads = async {
+                sleep(if is_cut_off { Duration::ZERO } else { SILENCE_BESIDE_LEADER_MAX }).await;
+                self.first_of_others(coordinator, |other| self.until_leading(other)).await
+            };
+            let answer = async {
+                sleep(if is_cut_off { PROBE_PERIOD } else { Duration::ZERO }).await;
+                self.until_ready(coordinator).await
+            };
             tokio::select! {
                 biased;
-                () = self.until_ready(coordinator) => {}
+                answer = answer => role = answer,
+                Some(leader) = another_leads => {
+                    request.replace_leader(Some(leader));
+                    return if matches!(role, Some(Role::Leader | Role::CutOff)) { Lag::Replaced } else { Lag::Silent };
+                }
                 Some(()) = another_is_ready => return Lag::Silent,
             }
-            if was_overtaken {
-                slow_answers += 1;
-            } else {
-                slow_answers = 0;
+            slow_answers = if was_overtaken && !is_cut_off { slow_answers + 1 } else { 0 };
+            if slow_answers == 0 && role != Some(Role::CutOff) {
                 sleep(PROBE_PERIOD).await;
             }
         }
@@ -59,13 +80,29 @@ impl Client {
 
     /// `None` if there is no other.
     pub(crate) async fn until_another_is_ready(&self, coordinator: usize) -> Option<()> {
-        let others = (0..self.urls.len()).filter(|&other| other != coordinator);
-        others.map(|other| self.until_ready(other)).collect::<FuturesUnordered<_>>().next().await
+        self.first_of_others(coordinator, |other| self.until_ready(other)).await.map(drop)
     }
 
-    async fn until_ready(&self, coordinator: usize) {
+    async fn first_of_others<F: Future>(&self, coordinator: usize, ask: impl Fn(usize) -> F) -> Option<F::Output> {
+        let others = (0..self.urls.len()).filter(|&other| other != coordinator);
+        others.map(ask).collect::<FuturesUnordered<_>>().next().await
+    }
+
+    async fn until_leading(&self, coordinator: usize) -> usize {
+        while self.until_ready(coordinator).await != Some(Role::Leader) {
+            sleep(SEARCH_PERIOD).await;
+        }
+        coordinator
+    }
+
+    /// Gives the coordinator's role, if its answer has one.
+    async fn until_ready(&self, coordinator: usize) -> Option<Role> {
         let request = Request::get("readyz");
-        while self.exchange(coordinator, &request).await.is_err() {
+        loop {
+            let question = self.http_request(coordinator, &request, Method::GET, &request.path).timeout(PROBE_TIME_MAX);
+            if let Some(headers) = self.headers_of(question).await {
+                return Role::named(headers.get(ROLE_HEADER)?.as_bytes());
+            }
             sleep(PROBE_PERIOD).await;
         }
     }

@@ -34,6 +34,7 @@ mod open;
 mod progress;
 mod queues;
 mod request;
+mod resume;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

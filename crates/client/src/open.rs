@@ -1,11 +1,11 @@
 //! Open batches: a batch that is sent while it is still being written, so that the cluster can start on it.
 //!
 //! An open batch is one slow upload, and the end of its body is the *seal*. The cluster saves nothing before that. So
-//! the client keeps all that was written, and each attempt sends it from the start and then follows the writer.
+//! the client keeps all that was written. Each attempt sends what its coordinator lacks, and then follows the writer.
 
 use bytes::Bytes;
 use futures::channel::oneshot;
-use futures::stream::{self, Stream};
+use futures::stream::{self, Stream, TryStreamExt};
 use reqwest::Method;
 use tokio::sync::watch;
 
@@ -89,6 +89,10 @@ impl OpenBody {
         self.0.borrow().bytes
     }
 
+    pub fn parts(&self) -> Vec<Bytes> {
+        self.0.borrow().parts.clone()
+    }
+
     pub fn is_sealed(&self) -> bool {
         self.0.borrow().is_sealed
     }
@@ -98,9 +102,14 @@ impl OpenBody {
         self.0.clone().wait_for(|written| written.is_sealed).await.map(drop).map_err(|_| Error::Abandoned)
     }
 
-    /// One attempt's body. It has no digest, since a trailer does not pass every proxy. A batch ends with its own checksum.
-    pub fn to_http(&self, progress: &Progress) -> (reqwest::Body, Sending) {
+    /// One attempt's body, from `offset` on. It has no digest, since a trailer does not pass every proxy. A batch ends with its own checksum.
+    pub fn to_http(&self, mut offset: usize, progress: &Progress) -> (reqwest::Body, Sending) {
         let (parts, sending) = self.replay();
+        let parts = parts.map_ok(move |part| {
+            let skipped = offset.min(part.len());
+            offset -= skipped;
+            part.slice(skipped..)
+        });
         (reqwest::Body::wrap_stream(progress.track(parts)), sending)
     }
 

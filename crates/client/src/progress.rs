@@ -35,6 +35,11 @@ impl Progress {
         times.sent.zip(times.first_sent).map_or(Duration::ZERO, |(last, first)| last - first.max(since))
     }
 
+    /// The attempt sends its body from this offset.
+    pub fn begin_at(&self, offset: usize) {
+        self.times().bytes_sent = offset;
+    }
+
     pub fn bytes_sent(&self) -> usize {
         self.times().bytes_sent
     }

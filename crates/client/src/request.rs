@@ -1,5 +1,6 @@
 //! What the client asks, apart from whom it asks and how often.
 
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -33,6 +34,9 @@ pub(crate) struct Request {
     pub has_empty_answer: bool,
     pub has_ticket: bool,
     has_unanswered_copy: AtomicBool,
+    was_attempted: AtomicBool,
+    /// A coordinator that has just said that it leads, and so gets the next attempt.
+    leader: Mutex<Option<usize>>,
 }
 
 pub(crate) enum Body {
@@ -61,6 +65,8 @@ impl Request {
             has_empty_answer: false,
             has_ticket: false,
             has_unanswered_copy: false.into(),
+            was_attempted: false.into(),
+            leader: Mutex::default(),
         }
     }
 
@@ -111,6 +117,29 @@ impl Request {
     /// Whether a whole copy was sent and got no answer, so that it may still be acted on.
     pub fn has_unanswered_copy(&self) -> bool {
         self.has_unanswered_copy.load(Relaxed)
+    }
+
+    /// Notes an attempt, and says whether there has been an earlier one.
+    pub fn note_attempt(&self) -> bool {
+        self.was_attempted.swap(true, Relaxed)
+    }
+
+    /// Replaces the coordinator that gets the next attempt, and gives the one before.
+    pub fn replace_leader(&self, leader: Option<usize>) -> Option<usize> {
+        std::mem::replace(&mut self.leader.lock().expect("nothing panics under this lock"), leader)
+    }
+
+    /// The route that resumes this batch. Only an id or a query follows the last `/batches` of its path.
+    pub fn upload_path(&self) -> String {
+        self.path.rsplit_once("/batches").map(|(queue, rest)| format!("{queue}/uploads{rest}")).unwrap_or_default()
+    }
+
+    /// All of the body that has been written.
+    pub fn parts(&self) -> Vec<Bytes> {
+        match &self.body {
+            Body::Whole(body) => vec![body.clone()],
+            Body::Open(body) => body.parts(),
+        }
     }
 
     pub fn hedge_delay(&self) -> Duration {

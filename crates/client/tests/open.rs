@@ -1,7 +1,7 @@
 //! Open batches, against coordinators whose every move the test makes.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use axum::body::{Body, BodyDataStream};
@@ -18,9 +18,13 @@ struct Coordinator {
     url: Url,
     uploads: mpsc::UnboundedReceiver<Upload>,
     is_paused: Arc<AtomicBool>,
+    /// What it says of its role, and of how much it holds.
+    role: Arc<Mutex<&'static str>>,
+    offset: Arc<Mutex<usize>>,
 }
 
 struct Upload {
+    headers: HeaderMap,
     body: BodyDataStream,
     answer: oneshot::Sender<(u16, &'static str)>,
 }
@@ -36,23 +40,28 @@ impl Coordinator {
             assert_eq!(headers["idempotency-key"], "key");
             assert!(!headers.contains_key("trailer"));
             let (answer, answered) = oneshot::channel();
-            sender.send(Upload { body: body.into_data_stream(), answer }).unwrap();
+            sender.send(Upload { headers, body: body.into_data_stream(), answer }).unwrap();
             let (status, text) = answered.await.unwrap_or((500, ""));
             (StatusCode::from_u16(status).unwrap(), text)
         };
         let is_paused = Arc::new(AtomicBool::new(false));
         let is_silent = is_paused.clone();
+        let (role, offset): (Arc<Mutex<&str>>, Arc<Mutex<usize>>) = Default::default();
+        let (own_role, held) = (role.clone(), offset.clone());
         let readyz = async move || {
             if is_silent.load(Ordering::Relaxed) {
                 std::future::pending::<()>().await;
             }
             tokio::time::sleep(delay).await;
+            [("tutti-role", *own_role.lock().unwrap())]
         };
-        let routes = axum::Router::new().route("/v1/batches", post(submit)).route("/readyz", get(readyz));
+        let resuming = get(async move || [("upload-offset", *held.lock().unwrap())]).patch(submit.clone());
+        let routes = axum::Router::new().route("/v1/batches", post(submit)).route("/v1/uploads", resuming);
+        let routes = routes.route("/readyz", get(readyz));
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let url = format!("http://{}", listener.local_addr().unwrap()).parse().unwrap();
         tokio::spawn(axum::serve(listener, routes).into_future());
-        Coordinator { url, uploads, is_paused }
+        Coordinator { url, uploads, is_paused, role, offset }
     }
 
     /// The next upload, which must start with `text`.
@@ -111,7 +120,7 @@ async fn after_a_refusal_or_a_failure_the_body_is_sent_from_its_start() {
     for status in [503, 429, 408, 500] {
         writer.write(status.to_string().into());
         written += &status.to_string();
-        let Upload { mut body, answer } = only.receives(&written).await;
+        let Upload { mut body, answer, .. } = only.receives(&written).await;
         answer.send((status, "{}")).unwrap();
         assert!(body.next().await.unwrap().is_err(), "the refused copy is broken off");
     }
@@ -137,6 +146,47 @@ async fn a_paused_coordinator_loses_the_batch_before_the_seal() {
     new.goes_on_with("two").await;
     writer.seal();
     assert!(matches!(submitted.await.unwrap(), Err(Error::GaveUp { .. })));
+}
+
+/// It answers at once, so only its role shows that it is of no use.
+#[tokio::test]
+async fn an_open_batch_goes_from_a_leader_that_is_cut_off_straight_to_the_next() {
+    let (mut old, standby, mut new) =
+        (Coordinator::start().await, Coordinator::start().await, Coordinator::start().await);
+    *old.role.lock().unwrap() = "cut-off";
+    *new.role.lock().unwrap() = "leader";
+    standby.is_paused.store(true, Ordering::Relaxed);
+    let (mut writer, upload) = client(&[&old, &standby, &new]).open_batch("key", false);
+    let submitted = tokio::spawn(upload);
+    writer.write("one".into());
+    let _first_copy = old.uploads.recv().await;
+    let upload = new.receives("one").await;
+    writer.seal();
+    upload.expect_seal_and_save().await;
+    assert_eq!(submitted.await.unwrap().unwrap().batch_id, 7);
+    assert!(standby.uploads.is_empty());
+}
+
+#[tokio::test]
+async fn a_large_batch_is_resumed_where_its_coordinator_says_and_is_sent_whole_if_that_is_refused() {
+    let mut only = Coordinator::start().await;
+    let (mut writer, upload) = client(&[&only]).open_batch("key", false);
+    let (submitted, text) = (tokio::spawn(upload), "x".repeat(1 << 20) + "0123456789");
+    [&text[..7], &text[7..]].into_iter().for_each(|part| writer.write(part.to_owned().into()));
+    let mut upload = only.receives(&text).await;
+    // The last offset is beyond the body.
+    for (offset, status, from) in
+        [(3, 500, 3), (text.len() - 4, 500, text.len() - 4), (text.len() + 1, 500, 0), (9, 500, 9), (9, 405, 0)]
+    {
+        *only.offset.lock().unwrap() = offset;
+        upload.answer.send((status, "")).unwrap();
+        upload = only.receives(&text[from..]).await;
+        let digest = (from > 0).then(|| tutti_client::api::ContentDigest::of(&text.as_bytes()[..from]).to_string());
+        assert_eq!(upload.headers.get("tutti-prefix-digest").map(|it| it.to_str().unwrap()), digest.as_deref());
+    }
+    writer.seal();
+    upload.expect_seal_and_save().await;
+    assert_eq!(submitted.await.unwrap().unwrap().batch_id, 7);
 }
 
 #[tokio::test]

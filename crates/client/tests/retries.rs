@@ -31,7 +31,10 @@ async fn scripted(script: &'static [(u16, &'static str)]) -> (Url, Seen) {
         (StatusCode::from_u16(status).unwrap(), [("retry-after", "1")], body)
     };
     let (url, listener) = silent().await;
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    tokio::spawn(
+        axum::serve(listener, axum::Router::new().route("/readyz", axum::routing::get("")).fallback(answer))
+            .into_future(),
+    );
     (url, seen)
 }
 

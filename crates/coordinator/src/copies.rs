@@ -12,6 +12,7 @@ use tutti_store::remote::{Remote, Tls};
 use tutti_store::{Endpoint, Folder, Store};
 
 use crate::options::Options;
+use crate::partials::Partials;
 
 /// A process that was killed a moment ago may still hold the lock.
 const LOCK_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -36,7 +37,7 @@ pub(crate) async fn lock_data_dir(data_dir: &Path) -> anyhow::Result<File> {
 }
 
 /// Opens the ledger. It waits for no other node.
-pub(crate) fn open_ledger(options: &Options, tls: &Tls) -> anyhow::Result<Ledger> {
+pub(crate) fn open_ledger(options: &Options, tls: &Tls, partials: Arc<Partials>) -> anyhow::Result<Ledger> {
     let number = options.mirror_number()?;
     let archive: Arc<dyn Store> = match &options.archive {
         Some(place) => {
@@ -63,7 +64,8 @@ pub(crate) fn open_ledger(options: &Options, tls: &Tls) -> anyhow::Result<Ledger
         is_receipt_sound: Arc::new(crate::outcome::is_receipt_sound),
         ..Default::default()
     };
-    Ok(Ledger::open(archive, Arc::new(Folder::new(data_dir)), others, options))
+    let disk = tutti_ledger::watch_chunks(Arc::new(Folder::new(data_dir)), move |chunk| partials.add(chunk));
+    Ok(Ledger::open(archive, disk, others, options))
 }
 
 /// How to import the earlier version's ledger of which this coordinator's folder shows a trace, if it does.

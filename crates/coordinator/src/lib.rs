@@ -56,6 +56,7 @@ mod copies;
 mod credentials;
 mod disk;
 mod handover;
+mod head_starts;
 mod keyring;
 mod leader;
 mod leader_contact;
@@ -70,6 +71,7 @@ mod metrics;
 mod node;
 mod options;
 mod outcome;
+mod partials;
 mod problem;
 mod proof_system;
 mod real_keys;
@@ -119,7 +121,8 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let (credentials, tls) = (Credentials::load(&options)?, Tls::load(&options.credentials)?);
     let _lock = copies::lock_data_dir(&options.data_dir).await?;
     let disk = DiskGauge::start(options.data_dir.clone())?;
-    let ledger = copies::open_ledger(&options, &tls)?;
+    let partials = Arc::default();
+    let ledger = copies::open_ledger(&options, &tls, Arc::clone(&partials))?;
 
     // The other coordinators may need this mirror, however long the rest of the start takes.
     let acceptor = Acceptor::new(&identity, credentials.admissions.clone())?;
@@ -132,7 +135,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     }
     let (keyring, members) = (Keyring::new(&options, keys, catalog), MemberWatch::new(options.ledger.clone(), tls));
     let connector = Connector::new(&identity)?;
-    let node = Arc::new(Node::new(options, credentials, connector, keyring, ledger, disk, members)?);
+    let node = Arc::new(Node::new(options, credentials, connector, keyring, ledger, disk, members, partials)?);
     let mut serve_clients = Box::pin(api::serve(node.clone(), api::routes(node.clone())));
     tokio::select! {
         biased;
@@ -145,6 +148,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     start_watchdog(node.clone())?;
     let mut campaign = tokio::spawn(node.clone().campaign());
     tokio::spawn(finish_starting(node.clone()));
+    tokio::spawn(follow_uploads(node.clone()));
     tokio::select! {
         Err(error) = serve_clients => return Err(error),
         ended = &mut campaign => {
@@ -191,6 +195,10 @@ fn start_watchdog(node: Arc<Node>) -> std::io::Result<()> {
         std::process::exit(1);
     };
     std::thread::Builder::new().name("watchdog".into()).spawn(watch).map(drop)
+}
+
+async fn follow_uploads(node: Arc<Node>) {
+    node.head_starts.keep_following(&node.ledger, &node.keyring, || node.leader().is_none()).await;
 }
 
 async fn finish_starting(node: Arc<Node>) {

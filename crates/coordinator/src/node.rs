@@ -16,6 +16,7 @@ use tutti_records::{QueueRecord, Refusal, Request, State};
 use crate::credentials::Credentials;
 use crate::disk::DiskGauge;
 use crate::handover::{Handovers, STAND_BY_TIME};
+use crate::head_starts::HeadStarts;
 use crate::keyring::Keyring;
 use crate::leader::{Leader, ReadAhead, TermContext};
 use crate::leader_contact::LeaderContact;
@@ -25,6 +26,7 @@ use crate::linked_workers::LinkedWorkers;
 use crate::members::MemberWatch;
 use crate::metrics::Metrics;
 use crate::options::Options;
+use crate::partials::Partials;
 use crate::restart::Restarts;
 use crate::roster::{CoordinatorRecord, OtherCoordinator};
 use crate::takeover::Takeover;
@@ -75,6 +77,10 @@ impl Deref for Node {
 }
 
 impl Node {
+    #[expect(
+        clippy::too_many_arguments,
+        reason = "these parts are made first, since the mirror serves before the node"
+    )]
     pub fn new(
         options: Options,
         credentials: Credentials,
@@ -83,6 +89,7 @@ impl Node {
         ledger: Ledger,
         disk: Arc<DiskGauge>,
         members: MemberWatch,
+        partials: Arc<Partials>,
     ) -> anyhow::Result<Self> {
         let config = options.scheduling()?;
         let context = Arc::new(TermContext {
@@ -95,6 +102,8 @@ impl Node {
             ledger,
             metrics: Metrics::new(),
             read_ahead: ReadAhead::new(),
+            head_starts: HeadStarts::new(partials.clone()),
+            partials,
             disk,
             clocks: Default::default(),
         });

@@ -9,6 +9,7 @@ use std::time::Duration;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
+use tutti_api::{UPLOAD_COMPLETE, UPLOAD_OFFSET};
 use tutti_circuit::BatchError;
 use tutti_ledger::Error;
 use tutti_records::{BatchId, Refusal};
@@ -28,6 +29,8 @@ pub(crate) struct Problem {
     /// The ticket to send the request with.
     ticket: Option<String>,
     batch: Option<NamedBatch>,
+    /// Where to resume the upload.
+    offset: Option<u64>,
     /// Whether any caller may read `detail`.
     is_public: bool,
     /// Whether the cause may be the ledger's state, which `api::gate` knows better.
@@ -50,6 +53,7 @@ impl Problem {
             retry_after: None,
             ticket: None,
             batch: None,
+            offset: None,
             is_public,
             blames_ledger: false,
         }
@@ -98,6 +102,13 @@ impl Problem {
         Problem::bad_request(tutti_api::UPLOAD_BROKE_OFF)
     }
 
+    /// The refusal of a resumed upload, which says nothing of its batch.
+    pub fn not_held(offset: u64) -> Self {
+        let detail = "this coordinator does not hold the bytes that the request leaves out; send the body from its start, or \
+                      from this answer's Upload-Offset";
+        Problem { offset: Some(offset), ..Problem::conflict(detail) }
+    }
+
     pub fn with_last_accepted(self, id: BatchId) -> Self {
         Problem { batch: Some(NamedBatch::LastAccepted(id)), ..self }
     }
@@ -132,7 +143,8 @@ impl IntoResponse for Problem {
         let challenge = (self.status == StatusCode::UNAUTHORIZED).then_some([(header::WWW_AUTHENTICATE, "Bearer")]);
         let content_type = [(header::CONTENT_TYPE, "application/problem+json")];
         let ticket = self.ticket.clone().map(|ticket| [(tutti_api::TICKET_HEADER, ticket)]);
-        (self.status, content_type, retry_after, challenge, ticket, Extension(self), Json(body)).into_response()
+        let offset = self.offset.map(|offset| [(UPLOAD_OFFSET, offset.to_string()), (UPLOAD_COMPLETE, "?0".into())]);
+        (self.status, content_type, retry_after, challenge, ticket, offset, Extension(self), Json(body)).into_response()
     }
 }
 

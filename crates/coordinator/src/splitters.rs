@@ -69,6 +69,12 @@ pub(crate) struct Splitting<'a> {
     body_bytes: u64,
 }
 
+/// A [`Splitting`] that has been put aside.
+pub(crate) struct Paused {
+    executor: Option<Executor>,
+    body_bytes: u64,
+}
+
 impl Splitters {
     pub fn new(options: &Options, keys: &KeySet) -> Splitters {
         Splitters {
@@ -92,6 +98,11 @@ impl Splitters {
             why => why,
         })?;
         Ok(Splitting { splitters: self, executor: Some(executor), body_bytes: 0 })
+    }
+
+    /// Goes on with a split that these splitters began.
+    pub fn resume(&self, Paused { executor, body_bytes }: Paused) -> Splitting<'_> {
+        Splitting { splitters: self, executor, body_bytes }
     }
 
     /// A crash stands only if a new executor then splits the control, within the same limits. Otherwise the machine or
@@ -192,6 +203,10 @@ impl Splitting<'_> {
     pub async fn advance(&mut self, piece: Bytes) -> Result<Vec<(SliceId, Bytes)>, NotSplit> {
         self.body_bytes += piece.len() as u64;
         self.call(|splitter, limits| splitter.advance(piece, limits)).await
+    }
+
+    pub fn pause(self) -> Paused {
+        Paused { executor: self.executor, body_bytes: self.body_bytes }
     }
 
     pub async fn finish(mut self, last_piece: Bytes) -> Result<SplitBatch, NotSplit> {

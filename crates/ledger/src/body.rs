@@ -10,6 +10,7 @@ use crate::layout;
 use crate::object::{self, decode, encode};
 use crate::sources::{Miss, Sources};
 
+/// The size of each of a body's chunks but the last.
 pub const CHUNK_BYTES: usize = 1 << 20;
 /// How many chunks of one body are read from, or written to, one copy at once.
 pub const CHUNKS_AT_ONCE: usize = 8;

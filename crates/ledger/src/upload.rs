@@ -89,6 +89,11 @@ impl Upload {
         }
     }
 
+    /// What the copies know the body by.
+    pub fn id(&self) -> UploadId {
+        self.open.id
+    }
+
     /// Adds the next bytes of the body.
     pub fn push(&mut self, mut piece: Bytes) {
         self.hasher.update(&piece);

@@ -41,6 +41,7 @@ mod config;
 mod costs;
 mod damper;
 mod event;
+pub mod fate;
 mod holding;
 mod key_sets;
 mod leftovers;

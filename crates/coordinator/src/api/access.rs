@@ -85,7 +85,9 @@ pub(super) fn authorize(caller: Option<&Caller>, method: &Method, path: &str) ->
         (&Method::GET | &Method::HEAD, ["cluster" | "queues"]) if named.is_none() => (TokenRole::Read, true),
         (&Method::GET | &Method::HEAD, _) => (TokenRole::Read, is_in_scope),
         (&Method::POST, ["batches"] | ["batches", _, "cancel"]) => (TokenRole::Submit, is_in_scope),
-        (&Method::PUT, ["batches", _]) => (TokenRole::Submit, is_in_scope),
+        (&Method::PUT, ["batches", _]) | (&Method::PATCH, ["uploads"] | ["uploads", _]) => {
+            (TokenRole::Submit, is_in_scope)
+        }
         // Adding is left to the fleet's admin, since the folder could hold another queue's keys.
         (&Method::POST, ["keys", _, "switch" | "remove"]) => (TokenRole::Admin, is_in_scope),
         _ => (TokenRole::Admin, scope.is_none()),

@@ -4,8 +4,10 @@ use std::sync::Arc;
 
 use axum::Extension;
 use axum::extract::{FromRequestParts, Query, RawPathParams};
+use axum::http::Method;
 use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
+use tutti_api::Rewind;
 use tutti_ledger::View;
 use tutti_records::{
     BatchId, DEFAULT_QUEUE, Digest, Outcome, Progress, QueueName, Refusal, Subject, check_queue_name, checksum,
@@ -15,6 +17,9 @@ use super::access::{Caller, split_path};
 use crate::leader::Leader;
 use crate::node::Node;
 use crate::problem::Problem;
+use crate::upload::{Claim, Terms};
+
+pub(super) const IDEMPOTENCY_KEY: &str = "idempotency-key";
 
 pub(super) type Answer<T> = Result<T, Problem>;
 
@@ -26,6 +31,14 @@ pub(super) type Leading = Extension<Arc<Leader>>;
 pub(super) struct Force {
     #[serde(default)]
     pub force: bool,
+}
+
+#[derive(serde::Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct Rewinding {
+    #[serde(default)]
+    rewind: bool,
+    rewind_from: Option<String>,
 }
 
 /// A request that the caller is allowed to make.
@@ -91,6 +104,23 @@ impl Call {
 
     pub fn batch_id(&self) -> Answer<BatchId> {
         self.item.parse().map_err(|_| Problem::bad_request("a batch's id is a whole number"))
+    }
+
+    /// What the head of an upload asks for.
+    pub fn terms(&self) -> Answer<Terms> {
+        let (id, headers) = ((!self.item.is_empty()).then(|| self.batch_id()).transpose()?, &self.head.headers);
+        if id == Some(0) {
+            return Err(Problem::bad_request("ids count from 1"));
+        }
+        // A header that is not ASCII is refused as an empty one is.
+        let key = headers.get(IDEMPOTENCY_KEY).map(|key| key.to_str().unwrap_or_default().parse());
+        let rewind = match self.query()? {
+            Rewinding { rewind_from: Some(words), .. } => Rewind::from_words(&words).map_err(Problem::bad_request)?,
+            Rewinding { rewind: true, .. } => Rewind::Yes,
+            Rewinding { rewind: false, .. } => Rewind::No,
+        };
+        let claim = if self.head.method == Method::PATCH { Claim::of_resumed(headers) } else { Claim::of(headers) };
+        Ok(Terms::new(id, key.transpose().map_err(Problem::bad_request)?, rewind, claim?))
     }
 
     pub fn query<T: DeserializeOwned>(&self) -> Answer<T> {

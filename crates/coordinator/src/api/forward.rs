@@ -5,23 +5,26 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::Request;
-use axum::http::{self, StatusCode};
+use axum::http::{self, HeaderValue, StatusCode};
 use axum::middleware::Next;
 use axum::response::Response;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tutti_api::{LEDGER_HEADER, TICKET_HEADER};
 use tutti_records::LeaderRecord;
+use tutti_scheduler::fate::LEADER_WAIT_MAX;
 
 use super::call::{Answer, Call};
 use crate::leader::Leader;
 use crate::node::Node;
 use crate::problem::Problem;
 
-/// How long a request waits for there to be a leader. A change of leader takes less, so clients do not notice one.
-pub(super) const LEADER_WAIT_MAX: Duration = Duration::from_secs(4);
+/// Names the term for which a standby has forwarded an upload.
+pub(super) const EPOCH: &str = "tutti-epoch";
 pub(super) const POLL_PERIOD: Duration = Duration::from_millis(100);
+/// How long a forwarded request waits for a coordinator that has won its term to begin it.
+const BEGINNING_WAIT_MAX: Duration = Duration::from_secs(1);
 /// How many answers of the archive, one after another, a request may wait for: those of fresh checks, and of a change.
 const ARCHIVE_CALLS_MAX: u32 = 10;
 /// How long a standby waits for a leader that it can reach. The leader's own limit is lower, however slow its archive.
@@ -30,9 +33,19 @@ const ARCHIVE_WAIT_MAX: Duration = Duration::from_secs(20);
 const ANSWER_BYTES_MAX: usize = 64 << 20;
 
 /// Who leads, by the confirmed view. A leader confirms its own term before it answers.
+#[derive(Clone)]
 pub(super) enum Route {
     Here(Arc<Leader>),
     There(LeaderRecord),
+}
+
+impl Route {
+    pub fn epoch(&self) -> u64 {
+        match self {
+            Route::Here(leader) => leader.term.epoch(),
+            Route::There(leader) => leader.epoch,
+        }
+    }
 }
 
 /// How far a request for the leader has come, which decides how long it may take.
@@ -61,6 +74,32 @@ pub(super) fn route(node: &Node) -> Result<Option<Route>, tutti_ledger::Error> {
     }))
 }
 
+/// Waits until the leader is another than the one that was `tried`, or until that one is worth another try.
+pub(super) async fn until_rerouted(node: &Node, tried: Option<&Route>) {
+    let tried = tried.map(Route::epoch);
+    until_route(node, POLL_PERIOD, |route| route.is_some_and(|route| Some(route.epoch()) != tried)).await;
+}
+
+/// Whether this coordinator leads the term that a standby has forwarded a request to. The standby may have heard of that term
+/// a moment before it began.
+pub(super) async fn is_meant_leader(node: &Node, epoch: Option<&HeaderValue>) -> bool {
+    until_route(node, BEGINNING_WAIT_MAX, |route| route.is_some()).await;
+    node.leader().is_some_and(|leader| epoch.is_none_or(|epoch| *epoch == HeaderValue::from(leader.term.epoch())))
+}
+
+async fn until_route(node: &Node, time_max: Duration, is_awaited: impl Fn(Option<Route>) -> bool) {
+    let (mut leadership, mut confirmed) = (node.leadership.subscribe(), node.ledger.confirmed());
+    let until_awaited = async {
+        while !is_awaited(route(node).ok().flatten()) {
+            tokio::select! {
+                Ok(()) = leadership.changed() => {}
+                Ok(()) = confirmed.changed() => {}
+            }
+        }
+    };
+    let _ = timeout(time_max, until_awaited).await;
+}
+
 /// What a coordinator that does not lead says to a forwarded request. The standby looks again; no client sees it.
 pub(super) fn misdirected() -> Problem {
     Problem::new(StatusCode::MISDIRECTED_REQUEST, "this coordinator does not lead")
@@ -86,7 +125,8 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
     };
     let answer = async {
         loop {
-            match route(node)? {
+            let tried = route(node)?;
+            match tried.clone() {
                 Some(Route::Here(leader)) if leader.is_leading_in(&check().await?) => {
                     leader.catch_up(); // The scheduler must know all that any coordinator has shown.
                     head.extensions.insert(leader.clone());
@@ -111,7 +151,7 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
                 }
                 Some(Route::Here(_)) | None => {}
             }
-            sleep(POLL_PERIOD).await;
+            until_rerouted(node, tried.as_ref()).await;
         }
     };
     tokio::select! {

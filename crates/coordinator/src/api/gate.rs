@@ -3,17 +3,19 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
-use axum::http::{Method, StatusCode, header};
+use axum::http::{HeaderValue, Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use tutti_api::LEDGER_HEADER;
+use tutti_api::{LEDGER_HEADER, ROLE_HEADER, Role, UPLOAD_COMPLETE};
 use tutti_ledger::{Error, Peer};
 use tutti_records::{DEFAULT_QUEUE, LedgerId};
 
 use super::access::{Caller, authorize, split_path};
 use super::call::Answer;
+use super::forward;
 use super::shares::Share;
 use crate::node::Node;
 use crate::problem::Problem;
@@ -22,6 +24,9 @@ use crate::stray;
 
 /// The time of three heartbeats.
 const CATCH_UP_TIME: Duration = Duration::from_millis(300);
+
+/// A little less than the others take to replace a silent leader.
+const CUT_OFF_AFTER: Duration = Duration::from_millis(300);
 
 /// Middleware. Only a token for the whole fleet is told what is wrong with the cluster. Where the request knows only
 /// that the ledger or the leader was silent, that token is told why, if that is known.
@@ -36,6 +41,15 @@ pub(super) async fn pass(State(node): State<Arc<Node>>, request: Request, next: 
     let is_of_default =
         split_path(request.uri().path()).is_some_and(|(queue, _)| queue.is_none_or(|it| it == DEFAULT_QUEUE));
     let awaits_default = is_of_default && node.leader().is_none() && node.queues.borrow().is_empty();
+    let is_resumed = request.method() == Method::PATCH
+        && split_path(request.uri().path()).is_some_and(|(_, route)| matches!(route[..], ["uploads", ..]));
+    let is_forwarded = request.extensions().get::<Caller>().is_some_and(|caller| caller.via.is_some());
+    // The leader that a standby still knows of may have been started again at the same address. Whatever else is amiss with
+    // this coordinator is then no answer to the request.
+    let epoch = request.headers().get(forward::EPOCH).cloned();
+    if is_forwarded && !(forward::is_meant_leader(&node, epoch.as_ref()).await && node.has_started()) {
+        return forward::misdirected().into_response();
+    }
     let mut response = match (admit(&node, &request), reader) {
         (Ok(()), Some(reader)) => count_memory(next.run(request).await, &reader.share).await.into_response(),
         (Ok(()), None) => next.run(request).await,
@@ -59,6 +73,9 @@ pub(super) async fn pass(State(node): State<Arc<Node>>, request: Request, next: 
         let cause = problem.blames_ledger.then(|| node.ledger.health().trouble).flatten();
         response = cause.map_or(problem, Problem::unavailable).public().into_response();
     }
+    if is_resumed {
+        response.headers_mut().entry(UPLOAD_COMPLETE).or_insert(HeaderValue::from_static("?1"));
+    }
     if let Some(id) = node.ledger_id.borrow().filter(|_| has_token) {
         response.headers_mut().insert(LEDGER_HEADER, id.to_string().parse().expect("an id is hexadecimal digits"));
     }
@@ -80,10 +97,6 @@ fn admit(node: &Node, request: &Request) -> Answer<()> {
     check_origin(request)?;
     let Some((_, route)) = split_path(request.uri().path()) else { return Ok(()) };
     let is_direct = request.extensions().get::<Caller>().is_none_or(|caller| caller.via.is_none());
-    // The leader that a standby still knows of may have been started again at the same address.
-    if !is_direct && !node.has_started() {
-        return Err(super::forward::misdirected());
-    }
     check_ledger_is_meant(node, request)?;
     match route[..] {
         // These routes can give the first verifying keys without the ledger. They make the check themselves for any others.
@@ -93,7 +106,7 @@ fn admit(node: &Node, request: &Request) -> Answer<()> {
         _ => check_may_answer(node)?,
     }
     if is_direct
-        && matches!(route[..], ["batches", ..])
+        && matches!(route[..], ["batches" | "uploads", ..])
         && let Some(why) = node.why_unfit()
     {
         return Err(Problem::unavailable(why));
@@ -142,10 +155,11 @@ fn check_started(node: &Node) -> Answer<()> {
     if node.has_started() { Ok(()) } else { Err(Problem::no_answer(detail).public()) }
 }
 
-/// `GET /readyz`, for a load balancer. It needs no token, so it costs the ledger nothing and gives no details.
+/// `GET /readyz`, for a load balancer. It needs no token, so it costs the ledger nothing and gives no details. A caller
+/// with a token is told the coordinator's role.
 ///
 /// Too few workers, or a full backlog, leave a coordinator ready: they are the same on all, and outcomes can be read.
-pub(super) async fn readyz(State(node): State<Arc<Node>>) -> Answer<&'static str> {
+pub(super) async fn readyz(State(node): State<Arc<Node>>, caller: Option<Extension<Caller>>) -> Answer<Response> {
     if node.watchdog.is_stalled() {
         return Err(Problem::unavailable("this coordinator is stuck, and will restart; ask another").public());
     }
@@ -156,7 +170,17 @@ pub(super) async fn readyz(State(node): State<Arc<Node>>) -> Answer<&'static str
         && node.why_out_of_service().is_none()
         && stray::why_unserved(&node).is_none()
         && !stray::awaits_worker(&node);
-    healthy_if(is_ready, detail)
+    let answer = healthy_if(is_ready, detail)?;
+    Ok((caller.map(|_| [(ROLE_HEADER, role(&node).name())]), answer).into_response())
+}
+
+fn role(node: &Node) -> Role {
+    let heard = node.ledger.health().others.values().filter(|other| other.silence < CUT_OFF_AFTER).count();
+    match node.leader() {
+        _ if 2 * (heard + 1) <= node.confirmed().map_or(0, |view| view.state().mirrors().into()) => Role::CutOff,
+        Some(_) => Role::Leader,
+        None => Role::Standby,
+    }
 }
 
 /// `GET /healthz/disk`, which depends on no other node. Kubernetes may delete every pod that is not ready at once.

@@ -7,6 +7,7 @@ mod cancel;
 mod connection;
 mod copies;
 mod dashboard;
+mod delivery;
 mod forward;
 mod gate;
 mod key_change;
@@ -14,8 +15,10 @@ mod keys;
 mod metrics;
 mod outcomes;
 mod parameters;
+mod pass_on;
 mod queues;
 mod repeat;
+mod resume;
 mod shares;
 mod status;
 mod submit;
@@ -81,6 +84,8 @@ fn routes_of_a_queue(prefix: &str, node: &Arc<Node>) -> Router<Arc<Node>> {
         .route(&at("/batches"), post(submit::submit))
         .route(&at("/batches/{id}"), get(outcomes::batch).put(submit::submit))
         .route(&at("/batches/{id}/receipt"), get(outcomes::receipt))
+        .route(&at("/uploads"), get(resume::offset).patch(submit::submit))
+        .route(&at("/uploads/{id}"), get(resume::offset).patch(submit::submit))
         .route(&at("/outcomes"), get(outcomes::list))
         .route(&at("/outcomes/stream"), get(outcomes::stream))
         .route(&at("/key"), get(keys::verifying_key))

@@ -29,6 +29,7 @@ fn known(method: &Method, route: &[&str]) -> Vec<&'static str> {
     let is_read = matches!(*method, Method::GET | Method::HEAD);
     let mut known = match route {
         ["batches", _] | ["batches", _, "receipt"] if is_read => vec!["wait"],
+        ["uploads", ..] if !is_read => vec!["rewind", "rewind-from"],
         ["batches"] | ["batches", _] => vec!["rewind", "rewind-from"],
         ["outcomes"] => vec!["after", "limit"],
         ["outcomes", "stream"] => vec!["after"],

@@ -10,8 +10,10 @@ use tutti_scheduler::Config;
 use super::ReadAhead;
 use crate::clock::ClockWatch;
 use crate::disk::DiskGauge;
+use crate::head_starts::HeadStarts;
 use crate::keyring::Keyring;
 use crate::metrics::Metrics;
+use crate::partials::Partials;
 use crate::restart::Restarts;
 use crate::watchdog::Watchdog;
 
@@ -30,4 +32,6 @@ pub(crate) struct TermContext {
     pub clocks: Mutex<ClockWatch>,
     pub metrics: Metrics,
     pub read_ahead: ReadAhead,
+    pub partials: Arc<Partials>,
+    pub head_starts: HeadStarts,
 }

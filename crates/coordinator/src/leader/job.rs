@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, OptionFuture, Shared};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::task::{AbortHandle, JoinSet};
@@ -19,6 +19,7 @@ use tutti_protocol::SliceId;
 use tutti_records::{Batch, BatchId, Digest, QueueName, Seed, checksum};
 use tutti_scheduler::{Publication, Refusal};
 
+use crate::head_starts::HeadStart;
 use crate::keyring::OpenKeys;
 use crate::proof_system::Combine;
 use crate::splitters::NotSplit;
@@ -115,8 +116,22 @@ impl Loaded {
         (queue, id, record): (&str, BatchId, &Batch),
         afresh: bool,
     ) -> anyhow::Result<Arc<Self>> {
+        Loaded::read_from(None, view, keys, (queue, id, record), afresh).await
+    }
+
+    /// As [`Loaded::read`], for a batch whose first chunks may be split already.
+    pub async fn read_from(
+        head_start: Option<HeadStart>,
+        view: &View,
+        keys: Arc<OpenKeys>,
+        (queue, id, record): (&str, BatchId, &Batch),
+        afresh: bool,
+    ) -> anyhow::Result<Arc<Self>> {
         let (body, seed) = view.body(queue, id).await?;
-        let batch = keys.splitters.split_saved(body.clone(), afresh).await?;
+        let batch = match OptionFuture::from(head_start.map(|it| it.finish(&body))).await.flatten() {
+            Some(batch) => batch,
+            None => keys.splitters.split_saved(body.clone(), afresh).await?,
+        };
         let loaded = Loaded::new(keys, batch, body, record.digest, seed);
         loaded.start_second_split();
         Ok(loaded)

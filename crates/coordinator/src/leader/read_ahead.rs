@@ -50,7 +50,8 @@ impl TermContext {
         };
         let sets = &view.state().queue(&queue)?.sets;
         let keys = self.keyring.open_soon(&sets[record.key_set]).await.ok()?;
-        let loaded = Loaded::read(&view, keys, (&queue, id, &record), false).await.ok()?;
+        let head_start = self.head_starts.take(view.state().body(&queue, id)?.upload, &keys).await;
+        let loaded = Loaded::read_from(head_start, &view, keys, (&queue, id, &record), false).await.ok()?;
         info!(%queue, batch = id, "read ahead");
         Some(Read { record, body: view.state().body(&queue, id), loaded, _room: room })
     }

@@ -8,18 +8,21 @@ use axum::http::StatusCode;
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
-use tutti_api::Intake;
+use tutti_api::{Intake, RESUMABLE_BYTES_MIN};
 use tutti_circuit::BatchError;
 use tutti_executor::SplitBatch;
 use tutti_ledger::{Error, Sealed};
 use tutti_protocol::{JobId, KeySetId};
 use tutti_records::{Accepted, KeySetIndex, KeySets, NewBatch, Request, Seed, StateTransition};
+use tutti_scheduler::fate::Split;
 use tutti_scheduler::{Event, Refusal};
 
 use super::Leader;
 use super::job::{Job, Loaded};
 use super::overtaking::Unnamed;
+use crate::head_starts::HeadStart;
 use crate::keyring::OpenKeys;
+use crate::partials::Label;
 use crate::problem::Problem;
 use crate::proof_system::link;
 use crate::splitters::NotSplit;
@@ -76,67 +79,24 @@ struct Attempt<'a> {
 }
 
 impl Leader {
-    /// Has the workers start on an upload while it comes, and saves it at its seal.
-    pub async fn submit(self: &Arc<Self>, upload: Upload) -> Result<Accepted, NotSaved> {
+    /// Has the workers start on an upload while it comes, and saves it at its seal if it fits one of the queue's `sets`.
+    pub async fn submit(self: &Arc<Self>, upload: Upload, sets: KeySets, split: Split) -> Result<Accepted, NotSaved> {
         // On a task of its own, so that a client that hangs up cannot leave a batch open for ever.
-        let leader = self.clone();
+        let (leader, Split { key_set, afresh }) = (self.clone(), split);
         let saving = tokio::spawn(async move {
-            loop {
-                match leader.submit_to_first_fit(&upload).await {
-                    Err(NotSaved::KeysChanged) => {
-                        leader.catch_up();
-                        leader.check_queues()?;
-                    }
-                    saved => return saved,
-                }
-            }
-        });
-        saving.await.unwrap_or(Err(NotSaved::InDoubt))
-    }
-
-    /// Saves an upload under the first of its queue's sets of keys that it fits. If it fits none, the error is that of
-    /// the set that it came nearest to fitting, or else of the current one.
-    async fn submit_to_first_fit(self: &Arc<Self>, upload: &Upload) -> Result<Accepted, NotSaved> {
-        let sets = self.queue(&upload.queue)?.sets;
-        let mut errors = Vec::new();
-        for key_set in sets.taking_batches() {
-            match self.submit_under(upload, &sets, key_set).await {
-                Err(NotSaved::Invalid(error)) => errors.push(error),
-                saved => return saved,
-            }
-        }
-        let error = errors.into_iter().min_by_key(|error| match error {
-            BatchError::Malformed(_) => 0,
-            BatchError::TooLarge(_) => 1,
-            BatchError::OtherCircuit(_) => 2,
-        });
-        Err(NotSaved::Invalid(error.expect("the current set takes batches")))
-    }
-
-    /// Saves an upload under one set of keys, if it fits them.
-    ///
-    /// The circuit's refusal is final, or sends the batch to older keys, and an executor may have a bad bit, or be killed. So
-    /// after either the upload starts again in a new executor, and it is blamed only the second time that the circuit fails on it.
-    async fn submit_under(
-        self: &Arc<Self>,
-        upload: &Upload,
-        sets: &KeySets,
-        key_set: KeySetIndex,
-    ) -> Result<Accepted, NotSaved> {
-        let (mut was_invalid, mut had_trouble) = (false, false);
-        loop {
-            let (job, afresh) = (JobId(rand::random()), was_invalid || had_trouble);
-            let saved = Attempt { leader: self, upload, job, sets, key_set, afresh }.run().await;
+            let job = JobId(rand::random());
+            let saved = Attempt { leader: &leader, upload: &upload, job, sets: &sets, key_set, afresh }.run().await;
             // A batch that is in doubt may have been saved after all, and the next term would then prove it.
             if !matches!(saved, Ok(Accepted::New(_)) | Err(NotSaved::InDoubt | NotSaved::Deposed)) {
-                self.handle(Event::Withdrawn { job });
+                leader.handle(Event::Withdrawn { job });
             }
-            match saved {
-                Err(NotSaved::Invalid(_)) if !was_invalid => was_invalid = true,
-                Err(NotSaved::Trouble) if !had_trouble => had_trouble = true,
-                saved => return saved,
+            if matches!(saved, Err(NotSaved::KeysChanged)) {
+                leader.catch_up();
+                leader.check_queues()?;
             }
-        }
+            saved
+        });
+        saving.await.unwrap_or(Err(NotSaved::InDoubt))
     }
 }
 
@@ -226,12 +186,31 @@ impl Attempt<'_> {
 
     /// Gives the scheduler each slice's input as soon as it is whole, and the ledger each piece. The ledger compares what
     /// it saves with the seal's digest, and so does the second split.
-    async fn split_as_it_comes(&self, keys: &OpenKeys, seed: Seed) -> Result<(Seal, SplitBatch, SavingBody), NotSaved> {
-        let Attempt { leader, upload, job, afresh, .. } = *self;
+    async fn split_as_it_comes(
+        &self,
+        keys: &Arc<OpenKeys>,
+        seed: Seed,
+    ) -> Result<(Seal, SplitBatch, SavingBody), NotSaved> {
+        let Attempt { leader, upload, job, key_set, afresh, .. } = *self;
         let _turn = upload.turn_to_split().await.map_err(NotSaved::Unsealed)?;
-        let mut splitting = self.judge(keys, keys.splitters.begin(afresh).await).await?;
+        let (mut splitting, split_already) = match self.head_start(keys).await {
+            Some(HeadStart { chunks, inputs, splitting, .. }) => {
+                info!(queue = %upload.queue, job = job.0, chunks = chunks.len(), "going on with a standby's split");
+                leader.handle(Event::Inputs { job, inputs });
+                (keys.splitters.resume(splitting), chunks)
+            }
+            None => (self.judge(keys, keys.splitters.begin(afresh).await).await?, Vec::new()),
+        };
         let (mut body, mut offset) = (leader.term.upload(), 0);
+        let mut label = Some(Label { upload: body.id(), owner: upload.owner, queue: upload.queue.clone(), key_set });
+        for chunk in split_already {
+            offset += chunk.len();
+            body.push(chunk);
+        }
         loop {
+            if let Some(label) = label.take_if(|_| upload.read(<[u8]>::len) >= RESUMABLE_BYTES_MIN) {
+                leader.context.partials.label(&leader.context.ledger, &leader.term, label);
+            }
             let (piece, seal) = upload.piece_at(offset).await.map_err(NotSaved::Unsealed)?;
             offset += piece.len();
             body.push(piece.clone());
@@ -244,6 +223,14 @@ impl Attempt<'_> {
                 leader.handle(Event::Inputs { job, inputs });
             }
         }
+    }
+
+    /// What this coordinator has split of the same bytes, as a standby.
+    async fn head_start(&self, keys: &Arc<OpenKeys>) -> Option<HeadStart> {
+        let Attempt { leader, upload, key_set, afresh, .. } = *self;
+        let (label, _) =
+            leader.context.partials.longest(upload.owner).filter(|it| it.0.key_set == key_set && !afresh)?;
+        leader.context.head_starts.take(label.upload, keys).await.filter(|it| upload.read(|body| it.is_of(body)))
     }
 
     /// Decides whose fault it is if a step of the split has failed.

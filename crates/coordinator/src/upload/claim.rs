@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use axum::http::header::TRAILER;
 use axum::http::{HeaderMap, HeaderValue};
-use tutti_api::{CONTENT_DIGEST, ContentDigest, ContentHasher};
+use tutti_api::{CONTENT_DIGEST, ContentDigest, ContentHasher, REPR_DIGEST};
 
 use crate::problem::Problem;
 
@@ -23,7 +23,7 @@ pub(crate) enum Claim {
 impl Claim {
     pub fn of(headers: &HeaderMap) -> Result<Self, Problem> {
         let mut trailers = headers.get_all(TRAILER).iter().flat_map(|names| text(names).split(','));
-        Ok(match digest_in(headers)? {
+        Ok(match digest_in(headers, CONTENT_DIGEST)? {
             Some(digest) => Claim::InHeader(digest),
             None if trailers.any(|name| name.trim().eq_ignore_ascii_case(CONTENT_DIGEST)) => {
                 Claim::InTrailer(Arc::default())
@@ -32,11 +32,19 @@ impl Claim {
         })
     }
 
-    /// The header that makes this claim to the leader.
-    pub fn header(&self) -> Option<(&'static str, String)> {
+    /// The claim of a request that has only the rest of its body.
+    pub fn of_resumed(headers: &HeaderMap) -> Result<Self, Problem> {
+        match Claim::of(headers)? {
+            Claim::None => Ok(digest_in(headers, REPR_DIGEST)?.map_or(Claim::None, Claim::InHeader)),
+            _ => Err(Problem::bad_request("a resumed upload takes its whole body's digest, as Repr-Digest")),
+        }
+    }
+
+    /// The header that makes this claim to the leader, if a digest goes by this name.
+    pub fn header(&self, name: &'static str) -> Option<(&'static str, String)> {
         match self {
             Claim::None => None,
-            Claim::InHeader(digest) => Some((CONTENT_DIGEST, digest.to_string())),
+            Claim::InHeader(digest) => Some((name, digest.to_string())),
             Claim::InTrailer(_) => Some(("trailer", CONTENT_DIGEST.into())),
         }
     }
@@ -50,12 +58,12 @@ impl Claim {
     }
 
     /// `None` if there will be nothing to compare with.
-    pub(super) fn hasher(&self) -> Option<ContentHasher> {
-        (!matches!(self, Claim::None)).then(ContentHasher::default)
+    pub(super) fn hasher(&self, of_prefix: ContentHasher) -> Option<ContentHasher> {
+        (!matches!(self, Claim::None)).then_some(of_prefix)
     }
 
     pub(super) fn note_trailers(&self, trailers: &HeaderMap) -> Result<(), Problem> {
-        match (self, digest_in(trailers)?) {
+        match (self, digest_in(trailers, CONTENT_DIGEST)?) {
             (Claim::InTrailer(claimed), Some(digest)) => _ = claimed.set(digest),
             (Claim::None, Some(_)) => {
                 return Err(Problem::bad_request("a digest in a trailer needs the header `Trailer: Content-Digest`"));
@@ -81,8 +89,8 @@ impl Claim {
     }
 }
 
-fn digest_in(fields: &HeaderMap) -> Result<Option<ContentDigest>, Problem> {
-    let lines = Vec::from_iter(fields.get_all(CONTENT_DIGEST).iter().map(text));
+fn digest_in(fields: &HeaderMap, name: &str) -> Result<Option<ContentDigest>, Problem> {
+    let lines = Vec::from_iter(fields.get_all(name).iter().map(text));
     (!lines.is_empty()).then(|| lines.join(",").parse().map_err(Problem::bad_request)).transpose()
 }
 

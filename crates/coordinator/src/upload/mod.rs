@@ -7,6 +7,7 @@
 
 mod claim;
 mod line;
+mod prefix;
 mod room;
 mod terms;
 
@@ -18,10 +19,12 @@ use futures::future::OptionFuture;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use hyper::body::Frame;
 use tokio::sync::{SemaphorePermit, watch};
+use tutti_api::{ContentDigest, ContentHasher};
 use tutti_records::{Digest, QueueName, checksum};
 
 pub(crate) use self::claim::Claim;
 use self::line::{Line, Place};
+pub(crate) use self::prefix::Prefix;
 use self::room::Room;
 pub(crate) use self::room::{QueueUploads, Uploads};
 pub(crate) use self::terms::{IdempotencyKey, Terms};
@@ -34,6 +37,8 @@ pub(crate) const PIECE_BYTES_MAX: usize = 1 << 20;
 pub(crate) struct Upload {
     pub queue: QueueName,
     pub terms: Terms,
+    /// What its partial uploads are found by.
+    pub owner: Digest,
     pub began: Instant,
     /// The body's length, if the client has said it.
     pub length: Option<u64>,
@@ -67,6 +72,18 @@ pub(crate) struct Seal {
     pub at: Instant,
 }
 
+/// The first bytes of a body, which another coordinator need not be sent.
+pub(crate) struct Skipped {
+    pub digest: ContentDigest,
+    hasher: blake3::Hasher,
+}
+
+impl Skipped {
+    pub fn len(&self) -> u64 {
+        self.hasher.count()
+    }
+}
+
 impl Received {
     fn seal(&self) -> Option<&Seal> {
         self.end.as_ref()?.as_ref().ok()
@@ -81,13 +98,14 @@ impl Upload {
     pub fn new(
         queue: QueueName,
         terms: Terms,
+        owner: Digest,
         began: Instant,
         length: Option<u64>,
         received: watch::Receiver<Received>,
         room: Arc<Room>,
     ) -> Self {
         let checksum = checksum(&queue);
-        Upload { queue, terms, began, length, received, room, checksum }
+        Upload { queue, terms, owner, began, length, received, room, checksum }
     }
 
     /// Waits for the bytes from `offset` on, and gives a piece of them. The last piece has the seal, and may be empty.
@@ -107,10 +125,30 @@ impl Upload {
         }
     }
 
-    /// The body from its start, as it comes, for another coordinator. If the upload breaks off or is damaged, this ends in
+    /// Calls `read` with all that has come so far. The upload stands still meanwhile.
+    pub fn read<T>(&self, read: impl FnOnce(&[u8]) -> T) -> T {
+        read(self.received.borrow().so_far())
+    }
+
+    /// Hashes this many of the bytes that have come. It blocks.
+    pub fn skip(&self, bytes: usize) -> Skipped {
+        let (mut hasher, mut content_hasher) = (blake3::Hasher::new(), ContentHasher::default());
+        for start in (0..bytes).step_by(PIECE_BYTES_MAX) {
+            self.read(|body| {
+                let piece = &body[start..bytes.min(start + PIECE_BYTES_MAX)];
+                content_hasher.update(piece);
+                // This hash comes second and is compared with the seal's, so it covers the first.
+                hasher.update(piece);
+            });
+        }
+        Skipped { digest: content_hasher.digest(), hasher }
+    }
+
+    /// The body after `skipped`, as it comes, for another coordinator. If the upload breaks off or is damaged, this ends in
     /// an error instead of the last piece, so that nobody takes it for sealed.
-    fn pieces(&self) -> impl Stream<Item = Result<Bytes, Problem>> + use<> {
-        stream::try_unfold((self.clone(), Box::new(blake3::Hasher::new())), async |(upload, mut hasher)| {
+    fn pieces(&self, skipped: Option<Skipped>) -> impl Stream<Item = Result<Bytes, Problem>> + use<> {
+        let hasher = skipped.map(|skipped| skipped.hasher).unwrap_or_default();
+        stream::try_unfold((self.clone(), Box::new(hasher)), async |(upload, mut hasher)| {
             let (piece, seal) = upload.piece_at(hasher.count() as usize).await?;
             hasher.update(&piece);
             if seal.is_some_and(|seal| hasher.finalize() != seal.digest) {
@@ -122,9 +160,12 @@ impl Upload {
 
     /// As [`Upload::pieces`], but what is left at the seal waits for the earlier uploads. So does the end of the stream,
     /// which is the seal of a body with no stated length, and has its trailer.
-    pub fn frames_in_turn(&self) -> impl Stream<Item = Result<Frame<Bytes>, Problem>> + use<> {
+    pub fn frames_in_turn(
+        &self,
+        skipped: Option<Skipped>,
+    ) -> impl Stream<Item = Result<Frame<Bytes>, Problem>> + use<> {
         let upload = self.clone();
-        self.pieces().map_ok(Some).chain(stream::iter([Ok(None)])).try_filter_map(move |piece| {
+        self.pieces(skipped).map_ok(Some).chain(stream::iter([Ok(None)])).try_filter_map(move |piece| {
             let frame = piece.map(Frame::data).or_else(|| upload.terms.claim.trailers().map(Frame::trailers));
             let earlier = upload.wait_for_earlier();
             async move {

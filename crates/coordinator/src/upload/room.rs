@@ -26,7 +26,7 @@ use tutti_circuit::batch::CHECKSUM_BYTES;
 use tutti_records::{Digest, QueueName, QueueRecord, checksum};
 use tutti_scheduler::EARLIER_IDS_WAIT_MAX;
 
-use super::{Claim, Line, Received, Seal, Terms, damaged};
+use super::{Claim, Line, Prefix, Received, Seal, Terms, damaged};
 use crate::options::Options;
 use crate::problem::Problem;
 
@@ -183,21 +183,21 @@ impl QueueUploads {
         })
     }
 
-    /// Receives a body into `received`, up to its end. The bound may be a moment old, so `update_bound` runs before a body
+    /// Receives a prefix and the rest of its body into `received`, up to its end. The bound may be a moment old, so `update_bound` runs before a body
     /// is refused for passing it.
     pub async fn receive(
         &self,
-        body: Body,
+        (prefix, body): (Prefix, Body),
         terms: &Terms,
         room: &Room,
         received: &watch::Sender<Received>,
         update_bound: impl Future<Output = Result<(), Problem>>,
     ) {
-        let length = body.size_hint().exact().unwrap_or(0);
-        received.send_modify(|received| received.bytes.reserve_exact(length as usize));
+        let length = body.size_hint().exact().map_or(0, |rest| prefix.len() + rest);
+        received.send_modify(|received| received.bytes.reserve_exact(length.max(prefix.len()) as usize));
         let (mut last_chunk, mut digest) = (Vec::new(), None);
-        let read = self.read(body, &terms.claim, Some(room), update_bound, |chunk, hasher| {
-            digest = Some(hasher.finalize().into());
+        let read = self.read((prefix, body), &terms.claim, Some(room), update_bound, |chunk, hasher| {
+            digest = hasher.map(|hasher| hasher.finalize().into());
             // A leader takes the last byte of a stated length for the seal, so that must not reach it any sooner.
             if (received.borrow().bytes.len() + chunk.len()) as u64 == length {
                 last_chunk.extend_from_slice(chunk);
@@ -221,23 +221,27 @@ impl QueueUploads {
 
     /// A body's digest. It keeps none of the body, and so needs no room. Nor does `--batch-max` hold for it, since the batch
     /// may have been saved under a higher one.
-    pub async fn digest(&self, body: Body, claim: &Claim) -> Result<Digest, Problem> {
+    pub async fn digest(&self, body: (Prefix, Body), claim: &Claim) -> Result<Digest, Problem> {
         self.read(body, claim, None, async { Ok(()) }, |_, _| ()).await
     }
 
-    /// Passes a body to `keep` as it comes, with the hash of all that has come, and returns its digest.
+    /// Passes a body to `keep` as it comes, and returns its digest. From the prefix's last piece on, `keep` also gets the hash of
+    /// all that has come.
     async fn read(
         &self,
-        mut body: Body,
+        (Prefix { pieces, mut hasher, content_hasher }, mut body): (Prefix, Body),
         claim: &Claim,
         room: Option<&Room>,
         update_bound: impl Future<Output = Result<(), Problem>>,
-        mut keep: impl FnMut(&[u8], &blake3::Hasher),
+        mut keep: impl FnMut(&[u8], Option<&blake3::Hasher>),
     ) -> Result<Digest, Problem> {
         let check_length = |bytes| if room.is_some() { self.check_length(bytes) } else { self.check_capacity(bytes) };
-        check_length(body.size_hint().lower())?;
+        check_length(hasher.count().saturating_add(body.size_hint().lower()))?;
+        for (later, piece) in (0..pieces.len()).rev().zip(pieces) {
+            keep(&piece, (later == 0).then_some(&hasher));
+        }
         let mut update_bound = std::pin::pin!(update_bound.fuse());
-        let (mut hasher, mut for_claim) = (blake3::Hasher::new(), claim.hasher());
+        let mut for_claim = claim.hasher(content_hasher);
         let deadline = Instant::now() + self.limits.open_time_max;
         let timed_out = |why: String| Problem::new(StatusCode::REQUEST_TIMEOUT, format!("batch not saved: {why}"));
         loop {
@@ -272,7 +276,7 @@ impl QueueUploads {
             if let Some(for_claim) = &mut for_claim {
                 for_claim.update(chunk);
             }
-            keep(chunk, &hasher);
+            keep(chunk, Some(&hasher));
         }
     }
 
@@ -356,18 +360,20 @@ mod tests {
             uploads.allow_for(101);
             Ok(())
         };
-        assert!(uploads.read(body, &Claim::None, Some(&room), update_bound, |_, _| ()).await.is_ok());
+        assert!(
+            uploads.read((Prefix::default(), body), &Claim::None, Some(&room), update_bound, |_, _| ()).await.is_ok()
+        );
     }
 
     #[tokio::test]
     async fn a_bad_bit_in_a_limit_is_not_blamed_on_an_upload() {
         let sound = Limits::new(256 << 20, Duration::from_secs(512));
-        let status = async |limits, body| {
+        let status = async |limits, body: Body| {
             let uploads = QueueUploads::new(limits);
             uploads.allow_for(100);
             let room = uploads.room_for(None).await.unwrap();
             uploads
-                .read(body, &Claim::None, Some(&room), async { Ok(()) }, |_, _| ())
+                .read((Prefix::default(), body), &Claim::None, Some(&room), async { Ok(()) }, |_, _| ())
                 .await
                 .unwrap_err()
                 .into_response()

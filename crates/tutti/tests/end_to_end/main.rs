@@ -62,6 +62,7 @@ mod queues;
 mod ready_file;
 mod rebuilding;
 mod restores;
+mod resuming;
 mod rewinding;
 mod safe_defaults;
 mod scaling;

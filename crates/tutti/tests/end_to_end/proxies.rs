@@ -8,6 +8,7 @@ use std::process::{Command, Stdio};
 use tutti_circuit::batch::without_checksum;
 use tutti_testing::free_port;
 
+use crate::resuming::{self, MIB};
 use crate::support::*;
 use crate::upload::Upload;
 
@@ -65,6 +66,20 @@ async fn a_piped_batch_is_saved_through_nginx() {
         assert!(submit.0.wait().unwrap().success(), "with {listen:?} and {location:?}");
         cluster.proof(id).await;
     }
+}
+
+#[tokio::test]
+async fn an_upload_is_resumed_through_nginx() {
+    let cluster = resuming::start_with_ballast(2, "").await;
+    let (nginx, batch) = (Nginx::start(&cluster, "", "").await, resuming::large_batch(&cluster, 1));
+    let authority = reqwest::Certificate::from_pem_bundle(&fs::read(cluster.dir().join("front-ca.pem")).unwrap());
+    let http = reqwest::Client::builder().no_proxy().tls_certs_only(authority.unwrap()).build().unwrap();
+    let request = |method| http.request(method, format!("{}/v1/uploads/1", nginx.url)).bearer_auth(cluster.token());
+    let _open = resuming::begin(&cluster, "coordinator-0", 1, &batch[..2 * MIB]).await;
+    eventually("it is held", async || resuming::offset(request(reqwest::Method::HEAD)).await == Some(2 * MIB)).await;
+    let rest = resuming::leaving_out(request(reqwest::Method::PATCH), &batch[..2 * MIB]).body(batch.slice(2 * MIB..));
+    assert_eq!(rest.send().await.unwrap().status(), 202);
+    cluster.proof(1).await;
 }
 
 /// The changed word would make another valid batch.
