@@ -44,6 +44,10 @@ pub trait Design: Rules {
     /// Whether collectors keep a [`Tally`](crate::gadgets::Tally). Such a circuit is always cut, and has blobs.
     #[doc(hidden)]
     const HAS_TALLY: bool;
+    /// Whether setup picks the cut that suits a full batch, which is what a fleet is sized for. Otherwise it goes by the
+    /// mean over the sizes.
+    #[doc(hidden)]
+    const IS_CUT_FOR_A_FULL_BATCH: bool;
     /// How many words each hash of [`Design::absorb`] takes, beside the hash before it.
     #[doc(hidden)]
     const WORDS_PER_HASH: usize;
@@ -117,6 +121,7 @@ impl<F: PaymentField> Design for F {
     const CLAIM_VALUES: usize = 5;
     const MULTIPLIERS: std::ops::Range<usize> = 0..0;
     const HAS_TALLY: bool = false;
+    const IS_CUT_FOR_A_FULL_BATCH: bool = false;
     const WORDS_PER_HASH: usize = gadgets::WORDS_PER_HASH;
 
     fn absorb(lists: &[Vec<F>]) -> Vec<F> {

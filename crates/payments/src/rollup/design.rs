@@ -27,6 +27,7 @@ impl Design for RollupRules {
     const CLAIM_VALUES: usize = multipliers::SHARED;
     const MULTIPLIERS: Range<usize> = multipliers::MULTIPLIERS;
     const HAS_TALLY: bool = true;
+    const IS_CUT_FOR_A_FULL_BATCH: bool = true;
     const WORDS_PER_HASH: usize = 1;
 
     fn absorb(lists: &[Vec<Fr>]) -> Vec<Fr> {
