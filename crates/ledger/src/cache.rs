@@ -1,13 +1,22 @@
 //! Finds the packed entry that has an id or an idempotency key. The cache is built from the packs' indexes, and is built again
 //! whenever it is in doubt.
 //!
-//! A key that seemed absent would get a second id. So each row names the next row's key, under a checksum, and a subject is
-//! absent only if a sound row passes over it.
+//! A row holds many subjects, so that a build writes few rows. A key that seemed absent would get a second id. So each row
+//! names the next row's key, under a checksum, and a row is absent only if a sound row passes over it.
+//!
+//! | A row's key | The row |
+//! |---|---|
+//! | A kind, a queue, and an id without its last byte | That last byte of each id, with its entry's position |
+//! | The first two bytes of an idempotency key's hash | More bytes of each hash, with its entry's position |
+//! | A pack's first position | The pack's last entry, which vouches for the pack's index |
 
+use std::collections::BTreeMap;
 use std::error::Error as AnyError;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use redb::backends::InMemoryBackend;
 use redb::{Builder, Database, Durability, ReadableDatabase, ReadableTable, Table, TableDefinition};
@@ -27,19 +36,32 @@ use crate::waiting::Signal;
 type Key = [u8; 24];
 type Failure = Box<dyn AnyError + Send + Sync>;
 
-const ROWS: TableDefinition<&Key, &[u8]> = TableDefinition::new("rows");
+const ROWS: TableDefinition<&Key, &[u8]> = TableDefinition::new("subjects");
 /// The row with this key holds the last entry that the cache covers. It holds none while the cache is being filled.
 const FIRST: Key = [0; 24];
 const BEYOND: Key = [0xff; 24];
 const CHECKSUM_BYTES: usize = 8;
 const MEMORY_BYTES: usize = 32 << 20;
-/// A transaction takes no more indexes once it has this many subjects.
-const SUBJECTS_MAX: usize = 200_000;
+/// A transaction takes no more indexes once it has this much to add. Each rewrites nearly every row of idempotency keys.
+const ADDED_BYTES_MAX: usize = 32 << 20;
+const INDEXES_AT_ONCE: u64 = 64;
 
 #[derive(Serialize, Deserialize)]
 struct Row {
     next: Key,
     mark: Option<Mark>,
+    /// Any number of [`Item`]s, one after another.
+    items: Bytes,
+}
+
+/// The part of a subject that its row's key leaves out, and an entry that has the subject.
+type Item<'a> = (&'a [u8], Position);
+
+/// What one transaction adds to the rows.
+#[derive(Default)]
+struct Additions {
+    rows: BTreeMap<Key, (Option<Mark>, Vec<u8>)>,
+    bytes: usize,
 }
 
 pub struct Cache {
@@ -63,18 +85,28 @@ impl Cache {
     }
 
     /// The latest packed entry that has each subject.
-    pub async fn look_up(&self, subjects: &[Subject]) -> Result<Vec<Option<Mark>>> {
-        let keys = Vec::from_iter(subjects.iter().map(key_of));
-        self.with_database(move |database| {
+    pub async fn look_up(&self, subjects: &[Subject], sources: &Sources) -> Result<Vec<Option<Mark>>> {
+        let (keys, pack_entries) = (Vec::from_iter(subjects.iter().map(key_of)), sources.pack_entries);
+        let places = self.with_database(move |database| {
             let rows = database.begin_read()?.open_table(ROWS)?;
             if row_at_or_before(&rows, &FIRST)?.1.mark.is_none() {
                 return Ok(None);
             }
-            let mark_of = |key| row_at_or_before(&rows, key).map(|(found, row)| row.mark.filter(|_| found == *key));
-            Ok(Some(keys.iter().map(mark_of).collect::<Result<_, _>>()?))
-        })
-        .await?
-        .ok_or_else(being_built)
+            let places = keys.iter().map(|(key, rest)| place_of(&rows, key, rest, pack_entries));
+            Ok(Some(places.collect::<Result<Vec<_>, _>>()?))
+        });
+        let (mut marks, mut index) = (Vec::new(), None::<Index>);
+        for place in places.await?.ok_or_else(being_built)? {
+            let Some((position, last)) = place else {
+                marks.push(None);
+                continue;
+            };
+            if !index.as_ref().is_some_and(|index| index.has(last)) {
+                index = Some(sources.index_ending_in(last).await?);
+            }
+            marks.push(Some(index.as_ref().and_then(|index| index.mark_at(position)).ok_or_else(being_built)?));
+        }
+        Ok(marks)
     }
 
     /// Makes the cache cover the chain's packs.
@@ -96,17 +128,22 @@ impl Cache {
         }
         // The walk goes down from the base, since only then do the hashes show that each index is the chain's own.
         let is_new = |mark: &Mark| last.is_none_or(|last| mark.position > last.position);
-        let mut next = Some(base).filter(is_new);
+        let (mut next, mut read) = (Some(base).filter(is_new), Vec::new());
         while next.is_some() {
-            let (mut indexes, mut subjects) = (Vec::new(), 0);
-            while let Some(mark) = next.filter(|_| subjects < SUBJECTS_MAX) {
-                let index = sources.index_ending_in(mark).await?;
+            let mut additions = Additions::default();
+            while let Some(mark) = next.filter(|_| additions.bytes < ADDED_BYTES_MAX) {
+                if read.is_empty() {
+                    read = read_ahead(sources, mark.position, last.map(|last| last.position)).await;
+                }
+                let index = match read.pop().flatten().filter(|index| index.last() == Some(mark)) {
+                    Some(index) => index,
+                    None => sources.index_ending_in(mark).await?,
+                };
                 next = index.parent.filter(is_new);
-                subjects += index.subjects().count() + sources.pack_entries as usize;
-                indexes.push(index);
+                additions.take(&index, mark);
             }
             let covers = next.is_none().then_some(base);
-            self.with_database(move |database| add(database, &indexes, covers)).await?;
+            self.with_database(move |database| add(database, additions, covers)).await?;
         }
         self.covered.set(Some((chain.label(), base.position)));
         Ok(())
@@ -168,19 +205,72 @@ pub fn being_built() -> Error {
     Error::Unavailable("this coordinator is still building its cache of ids and idempotency keys".into())
 }
 
-/// A queue's ids stay in order, so that a pack touches few pages.
-fn key_of(subject: &Subject) -> Key {
-    let (kind, hash, id) = match subject {
-        Subject::Accepted { queue, id } => (1, digest(queue.as_bytes()), Some(id)),
-        Subject::Outcome { queue, id } => (2, digest(queue.as_bytes()), Some(id)),
-        Subject::Key { .. } => (3, digest(&encode(subject)), None),
-    };
-    let mut key = [kind; 24];
-    key[1..].copy_from_slice(&hash[..23]);
-    if let Some(id) = id {
-        key[16..].copy_from_slice(&id.to_be_bytes());
+/// The indexes that some copy has for the pack of `last`, and for those before it in its era, oldest first. Nothing shows yet
+/// that they are the chain's.
+async fn read_ahead(sources: &Sources, last: Position, covered: Option<Position>) -> Vec<Option<Index>> {
+    let newest = last.pack(sources.pack_entries);
+    let slots = (0..INDEXES_AT_ONCE).rev().filter_map(|packs| newest.slot.checked_sub(packs * sources.pack_entries));
+    let firsts = slots.map(|slot| Position { slot, ..newest }).filter(|&first| Some(first) > covered);
+    let read = |first| async move { sources.find(|store| async move { Index::get(&*store, first).await }).await.ok() };
+    join_all(firsts.map(read)).await
+}
+
+impl Additions {
+    fn take(&mut self, index: &Index, last: Mark) {
+        self.rows.entry(key_of_pack(index.first)).or_default().0 = Some(last);
+        for (subject, mark) in index.subjects() {
+            let (key, rest) = key_of(subject);
+            let item: Item = (&rest, mark.position);
+            let item = encode(&item);
+            self.rows.entry(key).or_default().1.extend_from_slice(&item);
+            self.bytes += item.len();
+        }
     }
+}
+
+/// A subject's row, and what tells the subject from the others there.
+fn key_of(subject: &Subject) -> (Key, Vec<u8>) {
+    let of_id = |kind, queue: &str, id: u64| {
+        let (mut key, id) = ([kind; 24], id.to_be_bytes());
+        key[1..17].copy_from_slice(&digest(queue.as_bytes())[..16]);
+        key[17..].copy_from_slice(&id[..7]);
+        (key, id[7..].to_vec())
+    };
+    match subject {
+        Subject::Accepted { queue, id } => of_id(1, queue, *id),
+        Subject::Outcome { queue, id } => of_id(2, queue, *id),
+        Subject::Key { .. } => {
+            let (mut key, hash) = ([3; 24], digest(&encode(subject)));
+            key[1..3].copy_from_slice(&hash[..2]);
+            (key, hash[2..23].to_vec())
+        }
+    }
+}
+
+fn key_of_pack(first: Position) -> Key {
+    let mut key = [4; 24];
+    key[8..16].copy_from_slice(&first.era.to_be_bytes());
+    key[16..].copy_from_slice(&first.slot.to_be_bytes());
     key
+}
+
+/// The position of the latest entry that has a subject, and the last entry of that pack.
+fn place_of(
+    rows: &impl ReadableTable<&'static Key, &'static [u8]>,
+    key: &Key,
+    rest: &[u8],
+    pack_entries: u64,
+) -> Result<Option<(Position, Mark)>, Failure> {
+    let row_at = |key: &Key| row_at_or_before(rows, key).map(|(found, row)| (found == *key).then_some(row));
+    let Some(row) = row_at(key)? else { return Ok(None) };
+    let (mut items, mut latest) = (&row.items[..], None);
+    while !items.is_empty() {
+        let ((found, position), others) = postcard::take_from_bytes::<Item>(items)?;
+        (items, latest) = (others, latest.max((found == rest).then_some(position)));
+    }
+    let Some(position) = latest else { return Ok(None) };
+    let last = row_at(&key_of_pack(position.pack(pack_entries)))?.and_then(|row| row.mark);
+    Ok(Some((position, last.ok_or("a pack's row is missing")?)))
 }
 
 fn checksum(key: &Key, row: &[u8]) -> [u8; CHECKSUM_BYTES] {
@@ -205,28 +295,27 @@ fn put(rows: &mut Table<&Key, &[u8]>, key: &Key, row: &Row) -> Result<(), Failur
 fn clear(database: &Database) -> Result<(), Failure> {
     let transaction = database.begin_write()?;
     transaction.delete_table(ROWS)?;
-    put(&mut transaction.open_table(ROWS)?, &FIRST, &Row { next: BEYOND, mark: None })?;
+    put(&mut transaction.open_table(ROWS)?, &FIRST, &Row { next: BEYOND, mark: None, items: Bytes::new() })?;
     Ok(transaction.commit()?)
 }
 
-fn add(database: &Database, indexes: &[Index], covers: Option<Mark>) -> Result<(), Failure> {
-    let mut added = Vec::from_iter(indexes.iter().flat_map(Index::subjects).map(|(it, mark)| (key_of(it), mark)));
-    added.sort_unstable();
+fn add(database: &Database, additions: Additions, covers: Option<Mark>) -> Result<(), Failure> {
     let mut transaction = database.begin_write()?;
     transaction.set_durability(Durability::Immediate)?;
     // Otherwise a start after a crash would read the whole file.
     transaction.set_quick_repair(covers.is_some());
     {
         let mut rows = transaction.open_table(ROWS)?;
-        for (key, mark) in added {
+        for (key, (mark, items)) in additions.rows {
             let (before, row) = row_at_or_before(&rows, &key)?;
+            let (next, held) = (row.next, if before == key { row.items.clone() } else { Bytes::new() });
             if before != key {
-                put(&mut rows, &before, &Row { next: key, mark: row.mark })?;
+                put(&mut rows, &before, &Row { next: key, ..row })?;
             }
-            put(&mut rows, &key, &Row { next: row.next, mark: row.mark.filter(|_| before == key).max(Some(mark)) })?;
+            put(&mut rows, &key, &Row { next, mark, items: [&held[..], &items].concat().into() })?;
         }
-        let next = row_at_or_before(&rows, &FIRST)?.1.next;
-        put(&mut rows, &FIRST, &Row { next, mark: covers })?;
+        let first = row_at_or_before(&rows, &FIRST)?.1;
+        put(&mut rows, &FIRST, &Row { mark: covers, ..first })?;
     }
     Ok(transaction.commit()?)
 }

@@ -101,7 +101,7 @@ impl View {
             cache.catch_up(&self.chain, &self.reader.sources).await?;
         }
         timeout(CACHE_PATIENCE, cache.covered.until(covers)).await.map_err(|_| cache::being_built())?;
-        let marks = cache.look_up(subjects).await?;
+        let marks = cache.look_up(subjects, &self.reader.sources).await?;
         if cache.covered.read(covers) { Ok(marks) } else { Err(cache::being_built()) }
     }
 

@@ -134,7 +134,7 @@ async fn no_damage_to_the_caches_file_gives_a_key_a_second_id() {
     let keys = (1..=3).map(|id| digest(&postcard::to_stdvec(&Subject::of_key(QUEUE, &format!("batch {id}"))).unwrap()));
     let mut damages: Vec<Vec<u8>> = vec![vec![], sound[..sound.len() / 2].to_vec(), vec![0x55; sound.len()]];
     for key in keys {
-        let places = Vec::from_iter((0..sound.len() - 23).filter(|&at| sound[at..at + 23] == key[..23]));
+        let places = Vec::from_iter((0..sound.len() - 23).filter(|&at| sound[at + 2..at + 23] == key[2..23]));
         assert!(!places.is_empty());
         let mut flipped = sound.clone();
         places.iter().for_each(|&at| flipped[at + 22] ^= 1);
