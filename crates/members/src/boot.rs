@@ -42,6 +42,8 @@ pub struct Boot {
     pub disk: Arc<WatchedDisk>,
     /// Set while the member leads, and wants another to be elected.
     pub withholds_appends: AtomicBool,
+    /// Set while the start check will not give up a ledger for an empty catalogue.
+    pub spares_ledger: AtomicBool,
     clocks: Mutex<[Duration; 3]>,
     end: CancellationToken,
 }
@@ -56,6 +58,7 @@ impl Boot {
             machine,
             disk,
             withholds_appends: false.into(),
+            spares_ledger: false.into(),
             clocks,
             end: CancellationToken::new(),
         })

@@ -117,13 +117,20 @@ impl fmt::Display for Command {
     }
 }
 
+/// The name that a ledger gets last, and never deletes.
+pub const LABEL: &str = "chain/label";
+
+/// What these entries write.
+pub fn writes_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> impl Iterator<Item = (&'a str, &'a Value)> {
+    entries.into_iter().filter_map(|entry| match &entry.payload {
+        EntryPayload::Normal(Command { change: Change::Write(name, value, _), .. }) => Some((&**name, value)),
+        _ => None,
+    })
+}
+
 /// The blobs that these entries name.
 pub fn blobs_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<Blob> {
-    let blob_of = |entry: &Entry| match &entry.payload {
-        EntryPayload::Normal(Command { change: Change::Write(_, value, _), .. }) => value.blob(),
-        _ => None,
-    };
-    entries.into_iter().filter_map(blob_of).collect()
+    writes_of(entries).filter_map(|(_, value)| value.blob()).collect()
 }
 
 /// The result of some committed entries.

@@ -1,13 +1,14 @@
 //! The start check. A member distrusts its disk at every start, and mends it before Raft sees it.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{FutureExt, join_all, select_all};
 use tokio::time::sleep;
 
 use crate::boot::Boot;
-use crate::catalogue::{Catalogue, Vote, blobs_of};
+use crate::catalogue::{Catalogue, LABEL, Vote, blobs_of};
 use crate::files::Files;
 use crate::journal::{Journal, Log};
 use crate::message::{Reply, Request};
@@ -17,6 +18,9 @@ use crate::storage::Storage;
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// A warm start moves less, so it is tried first.
 const COLD_AFTER: Duration = Duration::from_millis(100);
+pub const SPARES_LEDGER: &str = "its disk holds a ledger, and the other members are empty. If their disks are not mounted, mount \
+                                 each and restart its member. If those disks are lost, stop every member, empty the others' \
+                                 folders, and start all";
 
 /// Gives the member a log that holds all that it may have acknowledged, and a term as high as any in which it may have
 /// voted. `None` if the check must be tried again.
@@ -29,6 +33,12 @@ pub async fn start_check(storage: &Storage, files: &Arc<Files>) -> Option<()> {
         (found, ..) = warm => (found, "warm"),
         found = cold => (found, "cold"),
     };
+    // The others may have begun anew only because their disks were not mounted. Following them would erase the ledger.
+    let spares_ledger = journal.log.lock().names().any(|name| name == LABEL) && log.names().next().is_none();
+    if !boot.spares_ledger.swap(spares_ledger, Ordering::Relaxed) && spares_ledger {
+        tracing::warn!("this member waits, since {SPARES_LEDGER}");
+    }
+    (!spares_ledger).then_some(())?;
     // The member may have voted in that term, and forgotten for whom.
     log.vote = Some(Vote::new(term, boot.number));
     // A full disk needs the room before it can fetch.

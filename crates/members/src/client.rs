@@ -12,12 +12,12 @@ use tutti_store::remote::{FRAME_BYTES_MAX, Remote, Tls};
 use tutti_store::{Endpoint, Fault, Store};
 
 use crate::boot::hedge;
-use crate::catalogue::Writer;
+use crate::catalogue::{LABEL, Writer};
 use crate::message::{Envelope, Reply, Request};
 use crate::status::{Role, Standing, Status};
 
 /// The log's small objects stay in the catalogue. They are few, since packs replace them.
-const INLINE_PREFIXES: [&str; 3] = ["chain/label", "chain/eras/", "chain/log/"];
+const INLINE_PREFIXES: [&str; 3] = [LABEL, "chain/eras/", "chain/log/"];
 const INLINE_BYTES_MAX: usize = 16 << 10;
 /// It leaves room in a frame for the envelope.
 const OBJECT_BYTES_MAX: usize = FRAME_BYTES_MAX - 1024;

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::boot::Boot;
-use crate::catalogue::{Catalogue, Entry, LogId, Vote};
+use crate::catalogue::{Catalogue, Entry, LogId, Vote, writes_of};
 
 const JOURNAL: &str = "journal";
 const SNAPSHOTS: &str = "snapshot-";
@@ -57,6 +57,11 @@ impl Log {
 
     pub fn end(&self) -> LogId {
         self.entries.values().next_back().map_or(self.purged, |entry| entry.log_id)
+    }
+
+    /// The names in the snapshot, and those that later entries write.
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.snapshot.names("", None).chain(writes_of(self.entries.values()).map(|(name, _)| name))
     }
 
     /// The same log, with only the entries that follow on from the snapshot.

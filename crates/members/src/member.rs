@@ -1,5 +1,6 @@
 //! A member during one boot: how it starts, and how it answers each request.
 
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::boot::Boot;
 use crate::catalogue::{Change, Types, blobs_of};
-use crate::check::start_check;
+use crate::check::{SPARES_LEDGER, start_check};
 use crate::files::{Files, Found};
 use crate::journal::{Journal, LaterFormat};
 use crate::leader::Leader;
@@ -166,6 +167,9 @@ impl Member {
 
     /// Adds what a running member knows of itself.
     pub fn describe(&self, standing: &mut Standing) {
+        if self.storage.boot.spares_ledger.load(Ordering::Relaxed) {
+            standing.disk_trouble.get_or_insert(SPARES_LEDGER.into());
+        }
         let Some(leader) = self.running.get() else { return };
         let is_recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < SILENCE_MAX);
         standing.role = match leader.raft.is_leader() {

@@ -172,6 +172,38 @@ fn a_disk_from_before_all_disks_were_emptied_is_only_an_old_disk() {
 }
 
 #[test]
+fn members_that_started_before_their_disks_were_mounted_erase_none_of_them() {
+    check(3, || async {
+        let (client, _) = started().await;
+        call_until_answered(&client, Call::Put, PACK).await;
+        heal().await;
+        members().for_each(kill);
+        let drives = Vec::from_iter(members().map(|k| machine(k, |it| std::mem::take(&mut it.drive))));
+        let record = world(|w| (std::mem::take(&mut w.entries), w.history.split_off(1)));
+        members().for_each(start);
+        until("the empty members work", async || client.status().await.can_spare_one()).await;
+
+        // Each disk is mounted in turn, with a restart.
+        for (k, drive) in members().zip(drives) {
+            kill(k);
+            machine(k, |it| it.drive = drive);
+            if k == 2 {
+                world(|w| {
+                    w.history.truncate(1);
+                    w.history.extend(record.1.clone());
+                    w.entries = record.0.clone();
+                });
+            }
+            start(k);
+            let is_named = async || client.status().await.problems().concat().matches("not mounted").count() > k.into();
+            until("the member says why it waits", async || k == 2 || is_named().await).await;
+        }
+        heal().await;
+        assert!(client.get(PACK).await.unwrap().is_some());
+    });
+}
+
+#[test]
 fn appends_do_not_wait_for_a_snapshot() {
     let world = play(0, 3, async {
         world(|w| w.config.snapshot_policy = openraft::SnapshotPolicy::LogsSinceLast(10));
