@@ -16,6 +16,7 @@ use crate::old::Old;
 use crate::schema::{Mark, decode};
 use crate::{backup, bbolt, before_queues, embedded, etcd};
 
+const EMBEDDED_FILE: &str = "ledger.redb";
 const MARK_FILE: &str = "high-water-mark";
 const SECOND_COPIES: &str = "pruned-outcomes";
 /// A mark has an id for each of up to 200 queues, twice.
@@ -141,7 +142,7 @@ async fn look(place: &str, open: Open) -> Result<Vec<Find>> {
 async fn look_in_folder(folder: &Path) -> Result<Vec<Find>, Flaw> {
     let mut finds = Vec::new();
     let files: [(_, fn(_) -> _); 3] =
-        [("ledger.redb", Find::Embedded), (etcd::PATH, Find::Member), (MARK_FILE, Find::Mark)];
+        [(EMBEDDED_FILE, Find::Embedded), (etcd::PATH, Find::Member), (MARK_FILE, Find::Mark)];
     for (name, find) in files {
         let path = folder.join(name);
         finds.extend(path.try_exists()?.then(|| find(path)));
@@ -178,17 +179,23 @@ fn look_at_file(path: &Path) -> Result<Option<Find>, Flaw> {
 }
 
 /// The last ids in an earlier program's marks: that in a coordinator's data folder, and its `--mark-file`. The latter may
-/// hold a new mark instead. A ledger that lacks these ids would give them out again.
+/// hold a new mark instead. With neither, they are those of the folder's database. A ledger that lacks these ids would give
+/// them out again.
 pub fn marked_ids(data_dir: &Path, mark_file: Option<&Path>) -> Result<LastIds> {
     let own = Some(data_dir.join(MARK_FILE)).filter(|own| own.exists() && Some(&**own) != mark_file);
     let own = own.map(|own| read_mark(&own).at(&own.display().to_string())).transpose()?;
     let marks = Vec::from_iter(own.into_iter().chain(mark_file.and_then(|file| read_mark(file).ok())));
+    let database = data_dir.join(EMBEDDED_FILE);
+    if marks.is_empty() && database.exists() {
+        let name = database.display().to_string();
+        return Ok(embedded::open(&name, &database).at(&name)?.map(|old| old.head.last_ids()).unwrap_or_default());
+    }
     Ok(marks.iter().flat_map(|mark| mark.last_ids.iter()).collect())
 }
 
 /// Whether an earlier program has left a ledger or a mark in a coordinator's data folder.
 pub fn has_old_data(data_dir: &Path) -> bool {
-    ["ledger.redb", MARK_FILE].iter().any(|name| data_dir.join(name).exists())
+    [EMBEDDED_FILE, MARK_FILE].iter().any(|name| data_dir.join(name).exists())
 }
 
 fn read_mark(path: &Path) -> Result<Mark, Flaw> {

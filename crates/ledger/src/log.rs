@@ -124,9 +124,10 @@ impl Log {
     pub async fn check_keeps_memory(&self, chain: &Chain, sources: &Sources) -> Result<()> {
         if self.chain().is_none() && !chain.state().last_ids().covers(&self.earlier_ids) {
             return Err(Error::Halted(format!(
-                "the ledger is halted, because an earlier version's mark on this machine shows ids that the ledger lacks ({}). If the ledger has \
- saved nothing yet, stop the coordinators, delete `chain` in the archive and in each --data-dir, and run `tutti ledger init` with \
- that --data-dir. If those ids are of no use any more, delete the mark",
+                "the ledger is halted, because an earlier version's mark or `ledger.redb` on this machine shows ids that the \
+                 ledger lacks ({}). If the ledger has saved nothing yet, stop the coordinators, delete `chain` in the archive \
+                 and in each --data-dir, and run `tutti ledger init` with that --data-dir. If those ids are of no use any \
+                 more, move both files away",
                 self.earlier_ids
             )));
         }

@@ -16,13 +16,13 @@ fn start(dir: &Folder, flags: &str) -> (Running, String) {
 
 #[tokio::test]
 async fn an_init_that_was_shown_no_old_data_gives_out_no_id_and_the_advice_imports_it() {
-    for mark_file in [None, Some("mark")] {
+    for (moved_mark, flags) in [(None, ""), (Some("mark"), "--mark-file mark"), (Some("forgotten-mark"), "")] {
         let dir = unpack_cluster("7d0ced82-embedded");
         let run = |args: &str| succeeds(&mut tutti(dir.path(), args));
-        if let Some(mark) = mark_file {
+        if let Some(mark) = moved_mark {
             fs::rename(dir.path().join("data/coordinator-0/high-water-mark"), dir.path().join(mark)).unwrap();
         }
-        let (coordinator, api) = start(&dir, &mark_file.map(|mark| format!("--mark-file {mark}")).unwrap_or_default());
+        let (coordinator, api) = start(&dir, flags);
         let log = || fs::read_to_string(dir.path().join("logs/coordinator.log")).unwrap();
         eventually("it says how to import", async || log().contains("of that ledger as --from")).await;
         let advice = log().rsplit("`tutti ").next().unwrap().split('`').next().unwrap().to_owned();
