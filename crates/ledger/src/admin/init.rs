@@ -1,30 +1,35 @@
 //! Makes a ledger: an empty one, one that holds an import, or an archive for mirrors that have lost theirs. The label is written
 //! last, so until then the archive is only down.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tutti_records::{BodyRef, Edit, LastIds, LedgerId, Restore, Seed, UploadId};
-use tutti_store::Store;
+use tutti_store::{BODIES, Store};
 
-use super::reach::{attested, identify, label};
+use super::reach::{confirmed, identify, label};
 use crate::body::{CHUNK_BYTES, CHUNKS_AT_ONCE, Seal};
-use crate::chain::Chain;
+use crate::chain::{Chain, Tip};
 use crate::copies::{ARCHIVE, Copies, mirror_name};
 use crate::copying::{Bounded, Check, Copying};
 use crate::entry::{Entry, Slot};
 use crate::error::{Error, Result};
 use crate::label::{self, Label, Labelled};
-use crate::layout::{self, CHAIN, ERAS, LABEL, Part, Position, SET_ASIDE};
+use crate::layout::{self, CHAIN, ERAS, LABEL, LOG, PACKS, Part, Position, SET_ASIDE};
 use crate::log::Log;
 use crate::object::{self, encode};
 use crate::pack::Pack;
 use crate::sources::Sources;
+use crate::survey::{Grace, Survey};
 use crate::view::View;
 
 /// An import's entry takes no more edits once it is this large. A read of one old outcome reads its whole pack.
 const ENTRY_BYTES: usize = 16 << 10;
+const NO_CONFIRMED_ENTRY: &str = "the mirrors have a label, but no confirmed entry that goes with it. If no client was ever given \
+                                  an id, stop the coordinators, delete `chain` in each --data-dir, and run `tutti ledger init`. \
+                                  Otherwise run `tutti ledger restore`, with any backup";
 
 /// Makes an empty ledger, whose ids begin after `last_ids`. False if the archive has a ledger already.
 pub async fn init(copies: &Copies, ledger: LedgerId, mirrors: u8, last_ids: Option<LastIds>) -> Result<bool> {
@@ -77,7 +82,12 @@ pub async fn new_archive(copies: &Copies) -> Result<Position> {
     let label =
         identify(copies).await.map_err(|error| if let Error::Refused(_) = error { error } else { no_mirror(error) })?;
     let copies = copies.of_ledger(label.ledger);
-    let (survey, chain) = attested(&copies, &Log::new(copies.sources(), None)).await?;
+    let log = Log::new(copies.sources(), None);
+    let survey = Survey::read(&copies, &log, Grace::AMPLE).await;
+    let Some(chain) = confirmed(&survey, &log).await? else {
+        let silent = survey.silent.iter().next().map(|(&number, error)| error.clone().of(&mirror_name(number)));
+        return Err(silent.unwrap_or_else(|| Error::Refused(NO_CONFIRMED_ENTRY.into())));
+    };
     if !chain.tip.needs.is_met_by(survey.mirrors.keys().copied().collect()) {
         return Err(survey.too_few(chain.tip.needs));
     }
@@ -170,12 +180,16 @@ impl Founder {
         if label::get(&self.archive).await?.label().is_some() {
             return Ok(());
         }
+        let waiting = BTreeSet::from_iter(self.chain.state().waiting().map(|(.., body)| body.upload));
         let is_left_over = |name: &&String| match (Position::of_name(name), Position::of_part(name)) {
             (Some(position), _) => self.chain.slot_at(position).is_none(),
             (_, Some((first, _))) => !self.chain.has_packed(first, pack_entries),
+            _ if name.starts_with(BODIES) => layout::upload_of(name).is_some_and(|it| !waiting.contains(&it)),
             _ => name.starts_with(ERAS) || name.starts_with(SET_ASIDE),
         };
-        for name in names.iter().filter(is_left_over) {
+        // A fork's `Gap` has the last name in the log, and must outlast the packs, which would pass for a used ledger's.
+        let (slots, others): (Vec<_>, Vec<_>) = names.iter().filter(is_left_over).partition(|it| it.starts_with(LOG));
+        for name in others.into_iter().chain(slots) {
             self.archive.delete(name).await?;
         }
         Ok(())
@@ -236,23 +250,32 @@ pub(super) async fn refuse_used(copies: &Copies) -> Result<()> {
     if label(&archive).await.map_err(|error| error.of(ARCHIVE))?.is_some() {
         return Err(Error::Refused("the archive holds a ledger already".into()));
     }
-    for position in layout::loose(&archive).await?.into_iter().rev() {
-        let slot = Slot::get(&archive, position).await?.slot();
-        let edits = Vec::from_iter(slot.into_iter().flat_map(Slot::entries).flat_map(|entry| entry.edits()));
-        // Nobody has led a fork that ends here, so the entries beneath are only copies.
-        let is_fork = |edit: &Edit| matches!(edit, Edit::Gap(Some(Restore { fork: Some(_), .. })));
-        if edits.iter().find(|edit| is_fork(edit) || is_a_leaders(edit)).is_some_and(is_fork) {
-            break;
-        }
-        if edits.iter().any(is_a_leaders) {
-            let advice =
-                "Run `tutti ledger init --new-archive` or `tutti ledger restore`. To give it up, move `chain` away";
-            return Err(Error::Refused(format!("the archive has lost its label, but holds a ledger. {advice}")));
-        }
+    if has_been_led(&archive).await? {
+        let advice =
+            "Run `tutti ledger init --new-archive` or `tutti ledger restore`. To give it up, move `chain` away";
+        return Err(Error::Refused(format!("the archive has lost its label, but holds a ledger. {advice}")));
     }
     Ok(())
 }
 
-fn is_a_leaders(edit: &Edit) -> bool {
-    matches!(edit, Edit::Term { .. } | Edit::Accept { .. } | Edit::Publish { .. } | Edit::Drop { .. })
+/// Whether the copy shows more than an interrupted `init`, import or fork leaves.
+async fn has_been_led(store: &dyn Store) -> Result<bool> {
+    for position in layout::loose(store).await?.into_iter().rev() {
+        let slot = Slot::get(store, position).await?.slot();
+        for edit in slot.into_iter().flat_map(Slot::entries).flat_map(|entry| entry.edits()) {
+            match edit {
+                // Nobody has led a fork that ends here, so the entries beneath are only copies.
+                Edit::Gap(Some(Restore { fork: Some(_), .. })) => return Ok(false),
+                Edit::Term { .. } | Edit::Accept { .. } | Edit::Publish { .. } | Edit::Drop { .. } => return Ok(true),
+                _ => {}
+            }
+        }
+    }
+    let packs = store.list(PACKS).await?;
+    for name in packs.iter().rev().filter(|name| matches!(Position::of_part(name), Some((_, Part::State)))) {
+        if let Some(tip) = object::get(store, name).await?.readable().and_then(|it| Tip::decode(&it.payload)) {
+            return Ok(tip.state.leader().is_some() || tip.position().era > 0);
+        }
+    }
+    Ok(false)
 }

@@ -56,12 +56,17 @@ pub async fn for_writing(copies: &Copies) -> Result<Copies> {
 /// Surveys whichever copies answer, and returns the chain up to the last entry that they show to be confirmed.
 pub async fn attested(copies: &Copies, log: &Log) -> Result<(Survey, Arc<Chain>)> {
     let survey = Survey::read(copies, log, Grace::AMPLE).await;
-    survey.learn(log, &[]).await?;
-    survey.learn_from_mirrors(log).await?;
     let nothing =
         || survey.archive.as_ref().err().cloned().unwrap_or(Error::Unavailable("no copy attests an entry".into()));
-    let chain = log.chain().filter(|chain| chain.position().era >= survey.restored()).ok_or_else(nothing)?;
+    let chain = confirmed(&survey, log).await?.ok_or_else(nothing)?;
     Ok((survey, chain))
+}
+
+/// The chain up to the last entry since any restore that the survey shows to be confirmed.
+pub async fn confirmed(survey: &Survey, log: &Log) -> Result<Option<Arc<Chain>>> {
+    survey.learn(log, &[]).await?;
+    survey.learn_from_mirrors(log).await?;
+    Ok(log.chain().filter(|chain| chain.position().era >= survey.restored()))
 }
 
 /// Attests a command's last entry. A coordinator that takes the slot first does as much.

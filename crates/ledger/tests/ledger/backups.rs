@@ -196,3 +196,24 @@ async fn two_backups_at_once_leave_a_whole_one() {
     rig.put_back(&nothing());
     assert_proven(&rig.restore(&[&out], wishes(20, None)).await.unwrap(), 20).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_init_over_a_fork_that_was_cut_short_keeps_neither_the_live_id_nor_a_body() {
+    let (live, term) = Rig::led(1).await;
+    prove(&term, 1..=5).await;
+    save(&term, "waits").await.unwrap();
+    let (backup, own) = (live.back_up().await, LedgerId { made_ms: 3, random: 3 });
+    let fork = Wishes { fork: Some((LedgerId { made_ms: 2, random: 2 }, 1)), now_ms: 5, ..Wishes::default() };
+    for writes in 0.. {
+        let (trial, count) = (Rig::stopped(1, 4), AtomicU64::new(0));
+        trial.archive.spoil(move |kind, _| (kind == Kind::Write && count.fetch_add(1, SeqCst) >= writes).then(down));
+        if trial.restore(&[&backup], fork.clone()).await.is_ok() {
+            return assert!(writes > 5);
+        }
+        trial.archive.heal();
+        assert_eq!(admin::init(&trial.copies(), own, 1, None).await, Ok(true));
+        trial.start_all();
+        assert_eq!(trial.lead(0).await.view().state().ledger(), own);
+        assert!(trial.archive.names("bodies/").is_empty() && trial.archive.names("packs/").is_empty());
+    }
+}

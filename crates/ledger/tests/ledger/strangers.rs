@@ -166,3 +166,39 @@ async fn an_earlier_versions_mark_halts_a_ledger_that_lacks_its_ids() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn init_deletes_no_pack_of_a_ledger_whose_label_and_last_entries_are_gone() {
+    let (rig, term) = Rig::led(1).await;
+    prove(&term, 1..=8).await;
+    rig.whole().await;
+    rig.stop_all();
+    rig.archive.edit(|objects| objects.retain(|name, _| name.starts_with("chain/packs/")));
+    let before = rig.archive.snapshot();
+    let init = admin::init(&rig.copies(), LedgerId { made_ms: 2, random: 2 }, 1, None).await;
+    assert!(refusal(init).contains("lost its label"));
+    assert_eq!(rig.archive.snapshot(), before);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_archive_from_mirrors_with_no_entry_is_refused_with_other_advice() {
+    let rig = Rig::stopped(1, 4);
+    admin::init(&rig.copies(), LEDGER, 1, None).await.unwrap();
+    let label = Snapshot::from_iter(rig.archive.snapshot().remove_entry("chain/label"));
+    rig.put_back(&[Snapshot::new(), label]);
+    let why = refusal(admin::new_archive(&rig.stopped_copies().await).await);
+    assert!(why.contains("tutti ledger restore") && !why.contains("--new-archive"), "{why}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_bids_of_one_process_never_share_a_term() {
+    let rig = Rig::new(1).await;
+    let ledger = rig.ledger(0);
+    ledger.vacancy().await;
+    let (first, second) = tokio::join!(ledger.bid(), ledger.bid());
+    let (first, second) = (first.unwrap(), second.unwrap());
+    assert_ne!(first.epoch(), second.epoch());
+    add_queue(&second, QUEUE).await;
+    assert!(first.has_ended());
+    assert_eq!(ledger.health().leader, Some(0));
+}

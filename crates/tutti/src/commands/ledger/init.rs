@@ -29,7 +29,8 @@ impl Options {
     pub async fn run(self) -> Result<()> {
         let Options { new_archive, from, last_ids, site } = self;
         site.await_members().await?;
-        if new_archive && !site.has_ledger().await? {
+        // A label that cannot be read may be damaged, which is for `new_archive` to find out.
+        if new_archive && !site.has_ledger().await.unwrap_or(false) {
             let _locks = site.lock()?;
             site.make_archive()?;
             site.race().await?;
