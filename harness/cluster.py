@@ -78,7 +78,7 @@ class Cluster:
         return done.stdout
 
     def ledger_is_whole(self):
-        return self.ledger("status").returncode == 0
+        return self.ledger("status", "--quick").returncode == 0
 
     def demand_level(self, when, within_s):
         """One group of copies may forget only once each copy has all that the others have. Members show no such files."""

@@ -155,7 +155,7 @@ impl<'a> Copying<'a> {
                 break;
             }
         }
-        let mut index_read: Option<(Position, Option<Index>)> = None;
+        let mut pack_read: Option<(Position, Vec<Mark>)> = None;
         for (index, entry) in self.chain.entries.iter().enumerate() {
             let (is_listed, pack) =
                 (loose.contains(&entry.position()), entry.position().pack(self.sources.pack_entries));
@@ -168,10 +168,10 @@ impl<'a> Copying<'a> {
                 && self.chain.entries.len() - index > pack_entries as usize
                 && self.chain.passes(pack.plus(pack_entries - 1))
             {
-                if index_read.as_ref().is_none_or(|(read, _)| *read != pack) {
-                    index_read = Some((pack, Index::get(&*self.target, pack).await?));
+                if pack_read.as_ref().is_none_or(|(read, _)| *read != pack) {
+                    pack_read = Some((pack, pack::held_marks(&*self.target, pack).await?));
                 }
-                if matches!(&index_read, Some((_, Some(index))) if index.has(entry.mark)) {
+                if pack_read.as_ref().is_some_and(|(_, marks)| marks.contains(&entry.mark)) {
                     continue;
                 }
             }

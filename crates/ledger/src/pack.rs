@@ -68,6 +68,13 @@ pub async fn get_entries(store: &dyn Store, first: Position) -> Result<Option<Ve
     Ok(all.and_then(|all| all.into_iter().map(Entry::decode).collect()))
 }
 
+/// The entries that the copy has in this pack, which takes both an index and sound entries.
+pub async fn held_marks(store: &dyn Store, first: Position) -> Result<Vec<Mark>, Fault> {
+    let Some(index) = Index::get(store, first).await? else { return Ok(Vec::new()) };
+    let entries = get_entries(store, first).await?.into_iter().flatten();
+    Ok(entries.map(|entry| entry.mark).filter(|&mark| index.has(mark)).collect())
+}
+
 pub struct Pack {
     pub entries: Vec<Arc<Entry>>,
     /// The tip after the entries, if this is one of the chain's last two packs.

@@ -17,7 +17,7 @@ use crate::label::replace;
 use crate::layout::{self, LABEL, PACKS, Part, Position};
 use crate::node::Node;
 use crate::object::{self, Stored};
-use crate::waiting::{PATIENCE, Signal, within};
+use crate::waiting::{PATIENCE, Signal, thrice, within};
 
 const MIRROR: &str = "the mirror in --data-dir";
 
@@ -204,9 +204,11 @@ impl Tender {
             if turn % 2 == 0 && chain.state().waiting().next().is_some() {
                 bodies = copying.target.list(BODIES).await.unwrap_or_default();
             }
-            if packs.is_empty() && listed_at.is_none_or(|at| at.elapsed() > periods.tend_packs) && chain.base.is_some()
+            if packs.is_empty()
+                && listed_at.is_none_or(|at| at.elapsed() > periods.tend_packs)
+                && chain.base.is_some()
+                && let Ok(listed) = copying.target.list(PACKS).await
             {
-                let Ok(listed) = copying.target.list(PACKS).await else { continue };
                 (packs, listed_at) = (listed, Some(Instant::now()));
                 // A pass over many packs outlasts many a process, so each begins at another place.
                 let start = (self.node.options.nonce % packs.len().max(1) as u64) as usize;
@@ -220,7 +222,7 @@ impl Tender {
                 }
                 None => match packs.pop() {
                     // That pass then begins as soon as this one ends.
-                    Some(name) => self.scrub_pack(&copying, &name).await.inspect_err(|_| listed_at = None),
+                    Some(name) => thrice(|| self.scrub_pack(&copying, &name)).await.inspect_err(|_| listed_at = None),
                     None => self.scrub_slot(&copying, turn).await,
                 },
             };

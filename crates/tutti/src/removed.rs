@@ -10,7 +10,7 @@ const NO_ETCD: &str = "Tutti no longer runs etcd. Take the flag out";
 const ALL_OUTCOMES: &str = "the ledger keeps every outcome, and they take only disk. Take the flag out";
 
 /// The command, the flag and the advice.
-const REMOVED: [(&[&str], &str, &str); 9] = [
+const REMOVED: [(&[&str], &str, &str); 8] = [
     (&["up"], "etcd", NO_ETCD),
     (&["bench"], "etcd", NO_ETCD),
     (&["ledger"], "etcd", NO_ETCD),
@@ -20,11 +20,6 @@ const REMOVED: [(&[&str], &str, &str); 9] = [
         "a member uses its whole disk, and refuses bodies before that is full. Take the flag out",
     ),
     (&["ledger"], "memory-mib", NO_ETCD),
-    (
-        &["ledger", "status"],
-        "quick",
-        "the status always is. `status --from FOLDER` reads a whole copy. Take the flag out",
-    ),
     (
         &["ledger", "restore"],
         "new-archive",

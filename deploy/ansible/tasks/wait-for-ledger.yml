@@ -2,7 +2,7 @@
   # With the coordinator's environment, which opens a bucket.
   ansible.builtin.command: >-
     systemd-run --wait --pipe --quiet --collect --uid=tutti --property=EnvironmentFile=-/etc/tutti/coordinator.env
-    tutti ledger status --config /etc/tutti/tutti.toml
+    tutti ledger status --quick --config /etc/tutti/tutti.toml
   changed_when: false
   register: ledger
   until: ledger is succeeded

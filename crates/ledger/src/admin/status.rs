@@ -1,6 +1,7 @@
 //! How each copy stands.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -8,16 +9,17 @@ use tokio::time::sleep;
 use tutti_records::BatchId;
 use tutti_store::{BODIES, Store};
 
+use super::damage::Sifted;
 use super::reach::{identify, label};
 use crate::body::Seal;
 use crate::chain::Chain;
 use crate::copies::{ARCHIVE, Copies, mirror_name};
-use crate::copying::Copying;
+use crate::copying::{Check, Copying};
 use crate::error::{Error, Result};
 use crate::label::Label;
-use crate::layout::{self, Part, Position};
+use crate::layout::{self, Position};
 use crate::log::Log;
-use crate::object::is_taken;
+use crate::pack;
 use crate::survey::{Grace, Shown, Survey};
 use crate::view::View;
 use crate::waiting::{PATIENCE, within};
@@ -51,8 +53,17 @@ pub struct CopyStatus {
     pub problem: Option<String>,
 }
 
-/// Reads the end of each copy. It writes nothing.
+/// Reads the end of each copy, and only the names of the rest. It writes nothing.
 pub async fn status(copies: &Copies) -> Result<Status> {
+    status_by(copies, Check::Names).await
+}
+
+/// The same, but it reads every object, and so finds any damage.
+pub async fn audit(copies: &Copies) -> Result<Status> {
+    status_by(copies, Check::Contents).await
+}
+
+async fn status_by(copies: &Copies, check: Check) -> Result<Status> {
     let label = match label(&*copies.archive).await {
         Ok(Some(label)) => label,
         _ => identify(copies).await?,
@@ -100,8 +111,20 @@ pub async fn status(copies: &Copies) -> Result<Status> {
                 (Err(error), _) => Some(error.to_string()),
                 _ if is_failing => Some("its disk hangs, or fails writes".into()),
                 (Ok(_), Some(chain)) => {
-                    let lack = within(PATIENCE, lack(copies, Copying::new(chain, &survey.sources, store)));
-                    lack.await.unwrap_or_else(|error| Some(error.to_string()))
+                    let copying = |store| Copying::new(chain, &survey.sources, store);
+                    let problem = async {
+                        let lacking = within(PATIENCE, lack(copies, copying(store.clone()))).await?;
+                        if lacking.is_some() || check == Check::Names {
+                            return Ok(lacking);
+                        }
+                        let sifted = Sifted::of(store).await?;
+                        if !sifted.has_damage() {
+                            return Ok(None);
+                        }
+                        let lacking = lack(copies, copying(Arc::new(sifted))).await?;
+                        Ok(lacking.map(|what| format!("it has damaged objects, so {what}. Run `tutti ledger mend`")))
+                    };
+                    problem.await.unwrap_or_else(|error: Error| Some(error.to_string()))
                 }
                 (Ok(_), None) => None,
             };
@@ -120,9 +143,14 @@ async fn lack(copies: &Copies, copying: Copying<'_>) -> Result<Option<String>> {
     let (chain, target, pack_entries): (&Chain, &dyn Store, _) =
         (copying.chain, &*copying.target, copying.sources.pack_entries);
     let loose = layout::loose(target).await?;
-    for position in chain.entries.iter().map(|entry| entry.position()).filter(|it| !loose.contains(it)) {
-        if !is_taken(target, &position.pack(pack_entries).part(Part::Index)).await? {
-            return Ok(Some(format!("it still lacks the entry {position}")));
+    // The copy may have packed entries that are loose in this chain.
+    let mut packed = Vec::new();
+    for mark in chain.entries.iter().map(|entry| entry.mark).filter(|mark| !loose.contains(&mark.position)) {
+        if !packed.contains(&mark) {
+            packed = pack::held_marks(target, mark.position.pack(pack_entries)).await?;
+        }
+        if !packed.contains(&mark) {
+            return Ok(Some(format!("it still lacks the entry {}", mark.position)));
         }
     }
     if let Some(first) = copying.oldest_lacking().await? {

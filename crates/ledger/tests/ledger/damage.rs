@@ -106,3 +106,65 @@ async fn a_mirror_that_garbles_a_write_does_not_count() {
     rig.hosts[0].disk.heal();
     assert_eq!(saving.await.unwrap(), Ok(Accepted::New(1)));
 }
+
+/// A restore can leave a copy with a pack, and without its slots, long before that pack is due again.
+#[tokio::test(start_paused = true)]
+async fn a_damaged_pack_that_is_not_due_is_no_copy_of_its_entries() {
+    let (rig, term) = Rig::led(1).await;
+    prove(&term, 1..=3).await;
+    rig.whole().await;
+    while rig.archive.names("log/").len() != 6 {
+        let name = format!("worker {}", term.view().position());
+        term.submit(Request::Revoke(name.clone())).await.unwrap();
+        term.submit(Request::Revoke(format!("{name} too"))).await.unwrap();
+        rig.whole().await;
+    }
+    let (early, slots) = (rig.snapshots(), rig.archive.names("log/"));
+    prove(&term, 4..=5).await;
+    rig.whole().await;
+    let later = rig.archive.snapshot();
+    rig.put_back(&early);
+    let pack = slots[0].replace("log/", "packs/");
+    rig.archive.edit(|objects| {
+        objects.retain(|name, _| !slots[..2].contains(name));
+        objects.insert(format!("{pack}.index"), later[&format!("{pack}.index")].clone());
+        objects.insert(format!("{pack}.entries"), "ruined".into());
+    });
+    assert!(admin::status(&rig.stopped_copies().await).await.unwrap().copies[0].problem.is_some());
+    rig.start_all();
+    let term = rig.lead(0).await;
+    assert!(rig.archive.names("log/").contains(&slots[0]), "{:?}", term.view());
+}
+
+#[tokio::test(start_paused = true)]
+async fn packs_that_cannot_be_listed_do_not_stop_the_mending_of_a_body() {
+    let rig = used_ledger(1).await;
+    let (chunk, sound) = (rig.archive.names("bodies/").remove(0), rig.archive.snapshot());
+    rig.archive.ruin(&chunk);
+    rig.hosts[0].archive.spoil(|_, name| name.ends_with("packs/").then(down));
+    let _term = assert_opens_whole(&rig).await;
+    until("the chunk is mended", async || rig.archive.snapshot()[&chunk] == sound[&chunk]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_audit_finds_each_damaged_object_that_a_copy_needs_and_a_mend_cures_all_at_once() {
+    let rig = used_ledger(1).await;
+    let sound = rig.snapshots();
+    let problems = async || Vec::from_iter(admin::audit(&rig.stopped_copies().await).await.unwrap().copies);
+    for (copy, disk) in rig.disks().enumerate() {
+        let mut needed = [disk.names("log/"), disk.names("packs/"), disk.names("bodies/")].concat();
+        // A state follows from the entries, and the last `Note` tells nothing.
+        needed.retain(|name| !name.ends_with(".state") && Some(name) != disk.names("log/").last());
+        for name in &needed {
+            rig.put_back(&sound);
+            disk.ruin(name);
+            let found = problems().await;
+            assert!(found[copy].problem.as_ref().is_some_and(|it| it.contains("ledger mend")), "{name}: {found:?}");
+            assert_eq!(found[1 - copy].problem, None);
+        }
+        needed.iter().for_each(|name| disk.ruin(name));
+        admin::mend(&rig.stopped_copies().await).await.unwrap();
+        assert!(problems().await.iter().all(|it| it.problem.is_none()));
+        assert!(needed.iter().all(|name| disk.snapshot()[name] == sound[copy][name]));
+    }
+}

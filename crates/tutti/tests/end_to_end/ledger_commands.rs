@@ -68,7 +68,6 @@ fn each_removed_flag_is_refused_with_advice_from_any_source() {
         (member, "ledger", "memory-mib", "300", "no longer runs etcd"),
         ("up --dir . --circuit none", "up", "etcd", "etcd", "no longer runs etcd"),
         ("bench --circuit none", "bench", "etcd", "etcd", "no longer runs etcd"),
-        ("ledger status --archive archive", "ledger.status", "quick", "true", "status --from"),
         ("ledger restore --archive archive", "ledger.restore", "new-archive", "true", "init --new-archive"),
         ("queue add one", "queue.add", "keep-outcomes", "1", "every outcome"),
         (coordinator, "coordinator", "keep-outcomes", "1", "--keep-outcomes"),

@@ -27,6 +27,8 @@ enum Command {
     Init(init::Options),
     /// Say how each copy and member is, or check a backup
     Status(status::Options),
+    /// Read every copy, and mend at once what is damaged or missing. Coordinators do so slowly, and may run meanwhile
+    Mend(Site),
     /// Cure a fork that a faulty archive has caused. Coordinators do so by themselves, and may run meanwhile
     Repair(Site),
     /// Change the number of coordinators. Give the larger set, and remove a coordinator only afterwards
@@ -62,6 +64,11 @@ impl Options {
         match command {
             Command::Init(options) => options.run().await?,
             Command::Status(options) => options.run().await?,
+            Command::Mend(site) => {
+                let _locks = site.lock()?;
+                admin::mend(&site.copies().await?).await?;
+                println!("Each copy that answers has all that the others have. Check with `tutti ledger status`.");
+            }
             Command::Repair(site) => {
                 let _locks = site.lock()?;
                 println!("The log goes on from entry {}.", admin::repair(&site.copies().await?).await?);

@@ -21,6 +21,11 @@ pub struct Options {
     /// Read every entry and body of this backup instead, or of any other copy. Nothing is written
     #[arg(long, value_name = "BACKUP")]
     from: Option<String>,
+    /// Compare only the names of what the copies hold, and so miss any damage
+    // Reads 4 kB less of each copy for each batch. Off, since a copy with a damaged pack then passes for whole. Turn it
+    // on to wait for a node that has been restarted: journal/one-log/checks.md.
+    #[arg(long, conflicts_with = "from")]
+    quick: bool,
     /// Print JSON
     // Gives a script fields to read. Off, since people read the text. Turn it on in scripts. There is no gain to
     // measure. No journal entry covers it.
@@ -67,7 +72,7 @@ impl Options {
     pub async fn run(self) -> Result<()> {
         let report = match &self.from {
             Some(backup) => Report::of_backup(backup).await?,
-            None => Report::of_site(&Site { is_brief: true, ..self.site }).await?,
+            None => Report::of_site(&Site { is_brief: true, ..self.site }, self.quick).await?,
         };
         if self.json {
             println!("{}", serde_json::to_string_pretty(&report)?);
@@ -78,7 +83,11 @@ impl Options {
         if !self.json {
             println!(
                 "\n{}",
-                if self.from.is_some() { "Every entry and waiting body can be read." } else { report.verdict() }
+                if self.from.is_some() {
+                    "Every entry and waiting body can be read."
+                } else {
+                    report.verdict(self.quick)
+                }
             );
         }
         Ok(())
@@ -96,10 +105,11 @@ impl Report {
         Ok(Report { log: Some(Log::of(&view)), ..Report::default() })
     }
 
-    async fn of_site(site: &Site) -> Result<Self> {
+    async fn of_site(site: &Site, is_quick: bool) -> Result<Self> {
         let (copies, members) = (site.copies().await?, site.member_client()?);
         let members = futures::future::OptionFuture::from(members.as_ref().map(|members| members.status()));
-        let (status, members) = tokio::join!(admin::status(&copies), members);
+        let status = async { if is_quick { admin::status(&copies).await } else { admin::audit(&copies).await } };
+        let (status, members) = tokio::join!(status, members);
         let status = status.unwrap_or_else(|error| admin::Status {
             view: None,
             copies: vec![],
@@ -141,12 +151,13 @@ impl Report {
     }
 
     /// What may be stopped, when nothing is wrong.
-    fn verdict(&self) -> &'static str {
+    fn verdict(&self, is_quick: bool) -> &'static str {
         let asked = self.copies.iter().filter(|copy| copy.mirror.is_some()).count();
         match self.log.as_ref().map_or(0, |log| usize::from(log.mirrors)) {
             mirrors if asked < mirrors => {
                 "These copies work. To learn whether a coordinator can be spared, give all --coordinators."
             }
+            1 if is_quick => "Every copy works. The one coordinator cannot be spared.",
             1 => "Every copy works. The one coordinator cannot be spared, but its disk can.",
             _ => "Every copy works, so any one coordinator may be stopped.",
         }

@@ -1,0 +1,90 @@
+//! Finds the damage in a copy by reading all of it, and mends that at once. A coordinator's scrub takes days over an aged ledger.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tutti_store::{Fault, Store};
+
+use super::reach::{attested, for_writing};
+use crate::copies::{ARCHIVE, Copies, mirror_name};
+use crate::copying::{Bounded, Check, Copying};
+use crate::error::{Error, Result};
+use crate::layout::{CHAIN, SET_ASIDE};
+use crate::log::Log;
+use crate::object::{self, Stored};
+
+const READS_AT_ONCE: usize = 32;
+
+/// Gives the archive, and each mirror that answers, all that it lacks or has damaged.
+pub async fn mend(copies: &Copies) -> Result<()> {
+    let copies = for_writing(copies).await?;
+    let mirrors = copies.mirrors.iter().map(|link| (mirror_name(link.number), link.store()));
+    let (log, mut result) = (Log::new(copies.sources(), None), Ok(()));
+    for (name, store) in [(ARCHIVE.into(), copies.archive.clone())].into_iter().chain(mirrors) {
+        let mending = async {
+            let target = Arc::new(Sifted::of(store).await?);
+            let (survey, chain) = attested(&copies, &log).await?;
+            let copying = Copying::new(&chain, &survey.sources, target);
+            copying.heading().await?;
+            copying.last_pack(Check::Contents).await?;
+            // A body that no copy gives may just have got its outcome. The status tells.
+            match copying.everything(Check::Names).await? {
+                Err(Error::BodyLost { .. }) => Ok(()),
+                bodies => bodies,
+            }
+        };
+        result = result.and(mending.await.map_err(|error: Error| error.of(&name)));
+    }
+    result
+}
+
+/// A copy that does not list its damaged objects. Whatever goes by a listing then takes those for missing.
+pub struct Sifted {
+    store: Bounded,
+    damaged: BTreeSet<String>,
+}
+
+impl Sifted {
+    /// Reads every object.
+    pub async fn of(store: Arc<dyn Store>) -> Result<Sifted, Fault> {
+        let store = Bounded(store);
+        let mut names = store.list(CHAIN).await?;
+        names.retain(|name| !name.starts_with(SET_ASIDE));
+        let reads = stream::iter(names).map(|name| async {
+            Ok::<_, Fault>(matches!(object::get(&store, &name).await?, Stored::Damaged).then_some(name))
+        });
+        let damaged =
+            reads.buffer_unordered(READS_AT_ONCE).try_filter_map(|name| async { Ok(name) }).try_collect().await?;
+        Ok(Sifted { store, damaged })
+    }
+
+    pub fn has_damage(&self) -> bool {
+        !self.damaged.is_empty()
+    }
+}
+
+#[async_trait]
+impl Store for Sifted {
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Fault> {
+        self.store.create(name, bytes).await
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
+        self.store.put(name, bytes).await
+    }
+
+    async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault> {
+        self.store.get(name).await
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
+        Ok(self.store.list(prefix).await?.into_iter().filter(|name| !self.damaged.contains(name)).collect())
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), Fault> {
+        self.store.delete(name).await
+    }
+}
