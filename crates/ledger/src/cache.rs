@@ -10,7 +10,7 @@
 //! | The first two bytes of an idempotency key's hash | More bytes of each hash, with its entry's position |
 //! | A pack's first position | The pack's last entry, which vouches for the pack's index |
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::error::Error as AnyError;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use redb::backends::InMemoryBackend;
 use redb::{Builder, Database, Durability, ReadableDatabase, ReadableTable, Table, TableDefinition};
 use serde::{Deserialize, Serialize};
-use tutti_records::{Subject, digest};
+use tutti_records::{Digest, Subject, digest};
 
 use crate::chain::Chain;
 use crate::entry::Mark;
@@ -60,7 +60,7 @@ type Item<'a> = (&'a [u8], Position);
 /// What one transaction adds to the rows.
 #[derive(Default)]
 struct Additions {
-    rows: BTreeMap<Key, (Option<Mark>, Vec<u8>)>,
+    rows: HashMap<Key, (Option<Mark>, Vec<u8>)>,
     bytes: usize,
 }
 
@@ -86,13 +86,14 @@ impl Cache {
 
     /// The latest packed entry that has each subject.
     pub async fn look_up(&self, subjects: &[Subject], sources: &Sources) -> Result<Vec<Option<Mark>>> {
-        let (keys, pack_entries) = (Vec::from_iter(subjects.iter().map(key_of)), sources.pack_entries);
+        let (mut queues, pack_entries) = (QueueHashes::new(), sources.pack_entries);
+        let keys = Vec::from_iter(subjects.iter().map(|subject| key_of(subject, &mut queues)));
         let places = self.with_database(move |database| {
             let rows = database.begin_read()?.open_table(ROWS)?;
             if row_at_or_before(&rows, &FIRST)?.1.mark.is_none() {
                 return Ok(None);
             }
-            let places = keys.iter().map(|(key, rest)| place_of(&rows, key, rest, pack_entries));
+            let places = keys.iter().map(|(key, rest, length)| place_of(&rows, key, &rest[..*length], pack_entries));
             Ok(Some(places.collect::<Result<Vec<_>, _>>()?))
         });
         let (mut marks, mut index) = (Vec::new(), None::<Index>);
@@ -218,23 +219,26 @@ async fn read_ahead(sources: &Sources, last: Position, covered: Option<Position>
 impl Additions {
     fn take(&mut self, index: &Index, last: Mark) {
         self.rows.entry(key_of_pack(index.first)).or_default().0 = Some(last);
+        let mut queues = QueueHashes::new();
         for (subject, mark) in index.subjects() {
-            let (key, rest) = key_of(subject);
-            let item: Item = (&rest, mark.position);
-            let item = encode(&item);
-            self.rows.entry(key).or_default().1.extend_from_slice(&item);
+            let (key, rest, length) = key_of(subject, &mut queues);
+            let (item, mut buffer): (Item, _) = ((&rest[..length], mark.position), [0; 64]);
+            let item = postcard::to_slice(&item, &mut buffer).expect("an item has at most 42 bytes");
+            self.rows.entry(key).or_default().1.extend_from_slice(item);
             self.bytes += item.len();
         }
     }
 }
 
-/// A subject's row, and what tells the subject from the others there.
-fn key_of(subject: &Subject) -> (Key, Vec<u8>) {
-    let of_id = |kind, queue: &str, id: u64| {
+type QueueHashes<'a> = BTreeMap<&'a str, Digest>;
+
+/// A subject's row, and the bytes that tell the subject from the others there, with their count.
+fn key_of<'a>(subject: &'a Subject, queues: &mut QueueHashes<'a>) -> (Key, [u8; 21], usize) {
+    let mut of_id = |kind, queue: &'a str, id: u64| {
         let (mut key, id) = ([kind; 24], id.to_be_bytes());
-        key[1..17].copy_from_slice(&digest(queue.as_bytes())[..16]);
+        key[1..17].copy_from_slice(&queues.entry(queue).or_insert_with(|| digest(queue.as_bytes()))[..16]);
         key[17..].copy_from_slice(&id[..7]);
-        (key, id[7..].to_vec())
+        (key, [id[7]; 21], 1)
     };
     match subject {
         Subject::Accepted { queue, id } => of_id(1, queue, *id),
@@ -242,7 +246,7 @@ fn key_of(subject: &Subject) -> (Key, Vec<u8>) {
         Subject::Key { .. } => {
             let (mut key, hash) = ([3; 24], digest(&encode(subject)));
             key[1..3].copy_from_slice(&hash[..2]);
-            (key, hash[2..23].to_vec())
+            (key, *hash[2..].first_chunk().expect("a hash is longer"), 21)
         }
     }
 }
@@ -300,13 +304,15 @@ fn clear(database: &Database) -> Result<(), Failure> {
 }
 
 fn add(database: &Database, additions: Additions, covers: Option<Mark>) -> Result<(), Failure> {
+    let mut added = Vec::from_iter(additions.rows);
+    added.sort_unstable_by_key(|&(key, _)| key);
     let mut transaction = database.begin_write()?;
     transaction.set_durability(Durability::Immediate)?;
     // Otherwise a start after a crash would read the whole file.
     transaction.set_quick_repair(covers.is_some());
     {
         let mut rows = transaction.open_table(ROWS)?;
-        for (key, (mark, items)) in additions.rows {
+        for (key, (mark, items)) in added {
             let (before, row) = row_at_or_before(&rows, &key)?;
             let (next, held) = (row.next, if before == key { row.items.clone() } else { Bytes::new() });
             if before != key {
