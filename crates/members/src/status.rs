@@ -86,7 +86,12 @@ impl MemberStatus {
             _ if is_short(free_bytes) => {
                 (role, Some(format!("its disk has under {} MiB free; make room", RESERVE_BYTES >> 20)))
             }
-            _ if blobs_lacking > 0 => (role, Some(format!("it has no sound copy of {blobs_lacking} objects"))),
+            _ if blobs_lacking > 0 => (
+                role,
+                Some(format!(
+                    "it has no sound copy of {blobs_lacking} objects; if that lasts, run `tutti ledger mend`"
+                )),
+            ),
             _ => (role, None),
         };
         Self { number, address, role, problem, applied, objects, free_bytes }

@@ -14,7 +14,7 @@ use crate::copying::{Bounded, Check, Copying};
 use crate::error::{Error, Result};
 use crate::layout::{CHAIN, SET_ASIDE};
 use crate::log::Log;
-use crate::object::{self, Stored};
+use crate::object::{self, Opened, Stored};
 
 const READS_AT_ONCE: usize = 32;
 
@@ -25,7 +25,7 @@ pub async fn mend(copies: &Copies) -> Result<()> {
     let (log, mut result) = (Log::new(copies.sources(), None), Ok(()));
     for (name, store) in [(ARCHIVE.into(), copies.archive.clone())].into_iter().chain(mirrors) {
         let mending = async {
-            let target = Arc::new(Sifted::of(store).await?);
+            let target = Arc::new(Sifted::of(store, |it| !it.was_mended).await?);
             let (survey, chain) = attested(&copies, &log).await?;
             let copying = Copying::new(&chain, &survey.sources, target);
             copying.heading().await?;
@@ -48,13 +48,18 @@ pub struct Sifted {
 }
 
 impl Sifted {
-    /// Reads every object.
-    pub async fn of(store: Arc<dyn Store>) -> Result<Sifted, Fault> {
+    /// Reads every object. One that can be read still counts as damaged unless it `passes`.
+    pub async fn of(store: Arc<dyn Store>, passes: fn(&Opened) -> bool) -> Result<Sifted, Fault> {
         let store = Bounded(store);
         let mut names = store.list(CHAIN).await?;
         names.retain(|name| !name.starts_with(SET_ASIDE));
         let reads = stream::iter(names).map(|name| async {
-            Ok::<_, Fault>(matches!(object::get(&store, &name).await?, Stored::Damaged).then_some(name))
+            let is_sound = match object::get(&store, &name).await? {
+                Stored::Absent => true,
+                Stored::Damaged => false,
+                Stored::Readable(opened) => passes(&opened),
+            };
+            Ok::<_, Fault>((!is_sound).then_some(name))
         });
         let damaged =
             reads.buffer_unordered(READS_AT_ONCE).try_filter_map(|name| async { Ok(name) }).try_collect().await?;

@@ -117,7 +117,7 @@ async fn status_by(copies: &Copies, check: Check) -> Result<Status> {
                         if lacking.is_some() || check == Check::Names {
                             return Ok(lacking);
                         }
-                        let sifted = Sifted::of(store).await?;
+                        let sifted = Sifted::of(store, |_| true).await?;
                         if !sifted.has_damage() {
                             return Ok(None);
                         }

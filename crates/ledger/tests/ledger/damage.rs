@@ -162,7 +162,9 @@ async fn an_audit_finds_each_damaged_object_that_a_copy_needs_and_a_mend_cures_a
             assert!(found[copy].problem.as_ref().is_some_and(|it| it.contains("ledger mend")), "{name}: {found:?}");
             assert_eq!(found[1 - copy].problem, None);
         }
-        needed.iter().for_each(|name| disk.ruin(name));
+        for (count, name) in needed.iter().enumerate() {
+            if count % 2 == 0 { disk.ruin(name) } else { disk.flip(name, 77) }
+        }
         admin::mend(&rig.stopped_copies().await).await.unwrap();
         assert!(problems().await.iter().all(|it| it.problem.is_none()));
         assert!(needed.iter().all(|name| disk.snapshot()[name] == sound[copy][name]));
