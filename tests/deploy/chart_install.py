@@ -45,7 +45,7 @@ def check_zones(release, cluster):
         assert sorted(collections.Counter(zones(component).values()).values()) == spread, zones(component)
     host = f"proofs-api.{release.namespace}.svc"
     workers = json.loads(fetch(release, host, host, "/v1/cluster"))["workers"]
-    assert {worker["name"]: worker["zone"] for worker in workers} == zones("worker"), workers
+    assert {worker["name"].partition("~")[0]: worker["zone"] for worker in workers} == zones("worker"), workers
     assert all(worker["transient"] for worker in workers), workers
     say("five members and the workers are spread over the zones, and each worker knows its own")
 
