@@ -15,6 +15,7 @@ from rig import (
     Cluster,
     Process,
     attempt,
+    case,
     circom,
     copy_payments,
     fixed,
@@ -280,10 +281,12 @@ def a_rewind_that_asks_the_wrong_queue_undoes_no_proven_batch(control):
     return rewind_with_no_queue(control, "--chain-id 8")
 
 
-def rewind_with_no_queue(control, setup):
+def rewind_with_no_queue(control, setup, is_removed=False):
     cluster = Cluster(f"{PAYMENTS} --payments 1").start()
     cluster.add_queue("other", f"{PAYMENTS} --payments 1 {setup}")
     proven = cluster.prove(queue="other")["public_inputs"][3]
+    if is_removed and not control:
+        run(f"tutti queue remove other {cluster.api}")
     [state] = [file for file in Path().rglob("*state") if file.is_file()]
     rewind = attempt(f"tutti payments rewind --state {state} {cluster.api}" + " --queue other" * control)
     return rewind.code or json.loads(rewind.out)["payments_hash"] == proven, f"the rewind says: {rewind.said}"
@@ -293,6 +296,12 @@ def rewind_with_no_queue(control, setup):
 def a_rewind_that_asks_a_twin_queue_undoes_no_proven_batch(control):
     """As above, but both queues have the same chain id."""
     return rewind_with_no_queue(control, "")
+
+
+@case
+def a_rewind_undoes_no_batch_that_a_removed_queue_has_proven(control):
+    """The queue that is asked has the same chain id, and no proof."""
+    return rewind_with_no_queue(control, "", is_removed=True)
 
 
 @fixed

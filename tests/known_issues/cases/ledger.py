@@ -1,4 +1,4 @@
-"""A ledger whose own files are damaged or not yet synced, or whose member is paused."""
+"""A ledger whose own files are damaged or not yet synced, or whose copies are full, slow, paused or down."""
 
 import os
 import shutil
@@ -6,7 +6,8 @@ import signal
 import time
 from pathlib import Path
 
-from rig import NO_WORKERS, Cluster, fixed, need, needs_root, run, wait_for
+from bucket import Bucket
+from rig import NO_WORKERS, PATIENCE, Cluster, attempt, case, fixed, need, needs_root, ruin, run, wait_for
 
 PAGE_BYTES = 4096
 PACKED_AFTER_ENTRIES = 512
@@ -81,3 +82,68 @@ def the_status_shows_a_member_that_has_just_been_paused(control):
         member.kill()
         member.start()
     return True, "the status showed the member's silence in every round"
+
+
+@fixed
+def an_archive_whose_every_file_is_ruined_is_filled_again(control):
+    """The control deletes those files instead."""
+    cluster = Cluster().start(NO_WORKERS, workers=0)
+    cluster.save()
+    cluster.nodes["c0"].kill()
+    run("rm -r archive/chain") if control else ruin(Path("archive").rglob("*"))
+    init = attempt("tutti ledger init --new-archive --archive archive --data-dir c0")
+    if init.code:
+        return False, init.said
+    cluster.destroy("c0")
+    cluster.nodes["c0"].start()
+    return (batch_id := cluster.save()) == 2, f"the next id is {batch_id}"
+
+
+@case
+def a_member_restarts_while_another_of_three_is_dead(control):
+    """In the control the dead member is started again too."""
+    cluster = Cluster(members=3).start(NO_WORKERS, workers=0)
+    for name in ["m0", "m1"]:
+        cluster.nodes[name].kill()
+    for name in ["m0", "m1"] if control else ["m1"]:
+        cluster.nodes[name].start()
+    answer = cluster.submit(seconds=PATIENCE if control else 8)
+    return answer.code == 202, f"a batch gets {answer}"
+
+
+@case
+@needs_root
+def a_batch_is_published_though_another_program_has_filled_the_archives_disk(control):
+    """In the control that program leaves a megabyte."""
+    run("mkdir archive && mount -t tmpfs -o size=256M none archive")
+    cluster = Cluster().start(NO_WORKERS, workers=0)
+    batch_id = cluster.save()
+    attempt("cat /dev/zero > archive/filler")
+    if control:
+        run("truncate --size=-1M archive/filler")
+    cluster.start_worker("w0")
+    outcome = cluster.outcome(batch_id, seconds=PATIENCE if control else 8)
+    return outcome.get("state") == "published", f"its outcome is {outcome}"
+
+
+@case
+def an_archive_whose_reads_turn_slow_never_counts_as_down(control):
+    """Each read takes 6 s from one moment on, except in the control."""
+    bucket = Bucket()
+    cluster = Cluster(bucket=bucket).start()
+    bucket.fault = lambda verb, _key: time.sleep(6 if verb == "GET" and not control else 0)
+    answer = cluster.call("GET", "/v1/batches/1", seconds=PATIENCE)
+    return answer.code == 404, f"a read of an id that was not given out gets {answer}"
+
+
+@case
+def a_lost_id_is_served_while_the_archive_is_down(control):
+    """The control leaves the archive in its place."""
+    cluster = Cluster()
+    cluster.start_ledger("--last-id 1")
+    cluster.start(NO_WORKERS, workers=0)
+    need(cluster.outcome(1).get("lost"), "the id does not show as lost")
+    if not control:
+        run("mv archive away")
+    answer = cluster.insist("GET", "/v1/batches/1", seconds=PATIENCE if control else 3)
+    return answer.code == 200, f"a read gets {answer}"
