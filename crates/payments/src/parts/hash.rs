@@ -38,7 +38,7 @@ const PARTIAL_ROUNDS: usize = 56;
 /// Below this many hashes, compiling a formula costs more than it saves.
 const FORMULA_ROWS_MIN: usize = 32;
 /// For so many hashes, [`Few`] is quicker than a formula, and than one hash after another.
-const FEW_ROWS: Range<usize> = 4..64;
+const FEW_ROWS: Range<usize> = 4..256;
 
 static PERMUTATION: LazyLock<Permutation> = LazyLock::new(Permutation::new);
 

@@ -39,8 +39,8 @@ pub(super) const W: i128 = RADIX.pow(LIMBS as u32);
 const LIMB_MAX: i128 = 5i128.pow(11) - 1;
 const CARRY_MAX: i128 = 5i128.pow(13) / 2;
 
-static P: LazyLock<BigInt> = LazyLock::new(|| BigUint::from(Fr::MODULUS).into());
-static L: LazyLock<BigInt> = LazyLock::new(|| BigUint::from(Secret::MODULUS).into());
+pub(super) static P: LazyLock<BigInt> = LazyLock::new(|| BigUint::from(Fr::MODULUS).into());
+pub(super) static L: LazyLock<BigInt> = LazyLock::new(|| BigUint::from(Secret::MODULUS).into());
 
 /// The variables that say what is signed, and by whom.
 #[derive(Clone, Copy, Debug)]
@@ -106,18 +106,12 @@ fn split(builder: &mut Builder<Fr>, chain: Variable) -> [Z; 2] {
 /// `P·W`, so that is zero.
 fn product(builder: &mut Builder<Fr>, z: Z, h: Variable) -> [Variable; 2] {
     let given = builder.hint(&[z.number, h], 2 * (LIMBS + 1) + 2, |read, given| {
-        let (k, w) = reduce(&signed(read[0]), read[1]);
+        let (k, w) = reduce(&(signed(read[0]) * centred(read[1])));
         let values = [limbs(centred(read[1])), limbs(k)].into_iter().flatten().chain(w.map(Fr::from));
         given.iter_mut().zip(values).for_each(|(given, value)| *given = value);
     });
     let (h_limbs, rest) = given.split_at(LIMBS + 1);
     let (k_limbs, w) = rest.split_at(LIMBS + 1);
-    for (name, limbs, top) in [("h", h_limbs, h_top()), ("k", k_limbs, k_top())] {
-        builder.labelled(&format!("{name}'s limbs"), |builder| {
-            limbs[..LIMBS].iter().for_each(|&limb| assert_within(builder, limb, 0..=LIMB_MAX));
-        });
-        builder.labelled(&format!("{name}'s top"), |builder| assert_within(builder, limbs[LIMBS], top));
-    }
 
     let (order, weight) = (element(&L), |limb: usize| RADIX.pow(limb as u32));
     let four_orders = order.double().double();
@@ -142,6 +136,12 @@ fn product(builder: &mut Builder<Fr>, z: Z, h: Variable) -> [Variable; 2] {
         }
         builder.compute(Gate::ZERO.qa(Fr::from(W).inverse().expect("W is below P")), total, UNUSED)
     });
+    for (name, limbs, top) in [("h", h_limbs, h_top()), ("k", k_limbs, k_top())] {
+        builder.labelled(&format!("{name}'s limbs"), |builder| {
+            limbs[..LIMBS].iter().for_each(|&limb| assert_within(builder, limb, 0..=LIMB_MAX));
+        });
+        builder.labelled(&format!("{name}'s top"), |builder| assert_within(builder, limbs[LIMBS], top));
+    }
     builder.labelled("the carry", |builder| assert_within(builder, carry, -CARRY_MAX..=CARRY_MAX));
     [w[0], w[1]]
 }
@@ -169,7 +169,7 @@ fn limbs_max() -> BigInt {
 
 /// A signature's multipliers.
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Multipliers {
+pub(super) struct Multipliers {
     pub z: i128,
     /// The lower half first.
     pub w: [i128; 2],
@@ -181,20 +181,20 @@ impl Multipliers {
         let of_pair = |pair: &[Fr; 2]| {
             chain = pair.iter().copied().fold(chain, hash::compress);
             let z = halves(&signed(chain)).0;
-            [0, 1].map(|k| Multipliers { z: z[k], w: reduce(&z[k].into(), pair[k]).1 })
+            [0, 1].map(|k| Multipliers { z: z[k], w: reduce(&(centred(pair[k]) * z[k])).1 })
         };
         challenges.as_chunks().0.iter().flat_map(of_pair).collect()
     }
 }
 
 /// `k`, and the halves of `w`.
-fn reduce(z: &BigInt, h: Fr) -> (BigInt, [i128; 2]) {
-    let (k, w) = nearest(&(z * centred(h)), &L);
+pub(super) fn reduce(product: &BigInt) -> (BigInt, [i128; 2]) {
+    let (k, w) = nearest(product, &L);
     (k, halves(&w).0)
 }
 
 /// `h − 4L`, which is about as often negative as not.
-fn centred(h: Fr) -> BigInt {
+pub(super) fn centred(h: Fr) -> BigInt {
     BigInt::from(BigUint::from(h)) - &*L * 4
 }
 
@@ -220,7 +220,7 @@ pub(super) fn digits(mut number: i128, radix: i128, count: usize) -> impl Iterat
 }
 
 /// Limbs that are not negative, and then the top.
-fn limbs(number: BigInt) -> [Fr; LIMBS + 1] {
+pub(super) fn limbs(number: BigInt) -> [Fr; LIMBS + 1] {
     let (top, low) = floor(&number, &W.into());
     let low = i128::try_from(low).expect("it is below W");
     array::from_fn(|j| if j < LIMBS { Fr::from(low / RADIX.pow(j as u32) % RADIX) } else { element(&top) })

@@ -7,7 +7,7 @@ mod design;
 mod operation;
 mod slot;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 use std::sync::LazyLock;
 

@@ -49,6 +49,8 @@
 //! ```
 
 mod rows;
+#[cfg(test)]
+mod tests;
 mod witness;
 
 use std::sync::LazyLock;

@@ -28,20 +28,18 @@ pub struct Refused {
 }
 
 /// All that a prover chooses.
-#[derive(Clone)]
-pub(crate) struct Choices {
+struct Choices {
     /// For each place, an eighth of `R8` and of the key.
-    pub eighths: Vec<[Point<Fr>; 2]>,
+    eighths: Vec<[Point<Fr>; 2]>,
     /// That of `B8`, and then the two of each place.
-    pub terms: Vec<Term>,
+    terms: Vec<Term>,
 }
 
 /// A point times a number.
-#[derive(Clone)]
-pub(crate) struct Term {
-    pub point: Point<Fr>,
+struct Term {
+    point: Point<Fr>,
     /// The lowest first.
-    pub digits: Vec<i8>,
+    digits: Vec<i8>,
 }
 
 impl Group {
@@ -71,7 +69,7 @@ impl Group {
 
     /// An honest prover's choices. Also whether every point is in the subgroup, and every `S` is reduced.
     /// `B8` stands in for any other point, and fills the unfed places.
-    pub(crate) fn choose(&self, all: &[Signed], multipliers: &[Multipliers]) -> (Choices, bool) {
+    fn choose(&self, all: &[Signed], multipliers: &[Multipliers]) -> (Choices, bool) {
         let x = all.iter().flat_map(|signed| [signed.signature.r8[0], signed.key]);
         let members = Member::with_each_x(x.chain([BASE.x]));
         let (members, &[Some(base)]) = members.as_chunks::<2>() else { unreachable!("B8 is in the subgroup") };
@@ -94,7 +92,7 @@ impl Group {
     }
 
     /// A witness in which only the inputs of each position and each place are set.
-    pub(crate) fn inputs(&self, Choices { eighths, terms }: &Choices) -> Witness<Fr> {
+    fn inputs(&self, Choices { eighths, terms }: &Choices) -> Witness<Fr> {
         let multiples = table::multiples(&Vec::from_iter(terms.iter().map(|term| term.point)));
         let (tables, sums) = (table::fit(&multiples), Sums::new(terms, &multiples));
         let digit_values = [-3, -2, -1, 0, 1, 2, 3].map(Fr::from);
@@ -134,7 +132,7 @@ impl Group {
 
 impl Term {
     /// The number is given in base `W`, the lowest first.
-    pub fn new(point: Point<Fr>, number: &[i128]) -> Self {
+    fn new(point: Point<Fr>, number: &[i128]) -> Self {
         Term { point, digits: number.iter().flat_map(|&half| digits(half, 7, Z_DIGITS)).map(|d| d as i8).collect() }
     }
 }

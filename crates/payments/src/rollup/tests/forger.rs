@@ -12,11 +12,13 @@ use crate::parts::Fr;
 use crate::parts::hash::compress;
 use crate::parts::signature::{Secret, Signed, base_key, keys};
 use crate::rollup::slot::{Inputs, Leg};
-use crate::{DEPTH, Kind, Role, Rollup, RollupRules, Rules};
+use crate::{DEPTH, Kind, Params, Role, Rollup, RollupRules, Rules};
 
 /// What [`Outcome::broken`] calls the copy between the two products, and a copy that a forgery has untied.
 pub const PRODUCTS: &str = "the products agree";
 pub const TIE: &str = "the tie";
+/// Where the slots' state has the signatures' chain.
+pub const CHAIN: usize = 3;
 pub const POINT: u64 = 5;
 
 /// One size of the circuit, and where things are in it.
@@ -28,7 +30,11 @@ pub struct Target {
 
 impl Target {
     pub fn new(size: usize) -> Self {
-        let circuit = Rollup::new(params()).unwrap();
+        Self::of(params(), size)
+    }
+
+    pub fn of(params: Params, size: usize) -> Self {
+        let circuit = Rollup::new(params).unwrap();
         let at_size = AtSize::all(&circuit).swap_remove(size);
         let layouts = (0..at_size.shape().active).map(|slice| at_size.layout(slice).unwrap()).collect();
         Target { circuit, size, layouts }
@@ -70,17 +76,49 @@ impl Target {
     }
 
     /// The product of all reads, and that of all writes.
-    fn products(&self) -> [Port; 2] {
+    pub fn products(&self) -> [Port; 2] {
         let last = self.map().tree_slices().end - 1;
         [2, 3].map(|k| (last, self.ports(last).leaving[k]))
     }
 
-    fn slices(&self, role: Role) -> impl Iterator<Item = SliceId> {
+    /// The two ends of every link.
+    pub fn links(&self) -> impl Iterator<Item = [Port; 2]> {
+        let port = |(slice, cell)| (slice, self.layouts[slice as usize].template.variable(cell));
+        let links = (0..).zip(&self.layouts).flat_map(|(slice, layout)| layout.links.iter().map(move |it| (slice, it)));
+        links.map(move |(slice, link)| [(slice, link.cell), link.successor].map(port))
+    }
+
+    /// [`Outcome::broken`], for any witnesses.
+    pub fn broken(&self, witnesses: &[Vec<Fr>], untied: &[Port]) -> Vec<String> {
+        let mut broken = BTreeSet::new();
+        for ((slice, Layout { template, .. }), values) in (0..).zip(&self.layouts).zip(witnesses) {
+            for (number, row) in (0..).zip(&template.rows).skip(if slice == 0 { 10 } else { 0 }) {
+                if template.gates[row.gate as usize].evaluate(row.wires.map(|v| values[v as usize])) != Fr::ZERO {
+                    let label = template.label(number);
+                    broken.insert(label.split_once(": ").map_or(label, |(_step, label)| label));
+                }
+            }
+        }
+        let at = |(slice, variable): Port| witnesses[slice as usize][variable as usize];
+        for ends in self.links().filter(|&[from, to]| at(from) != at(to)) {
+            let is_among = |ports: &[Port]| ends.iter().any(|end| ports.contains(end));
+            broken.insert(if is_among(&self.products()) {
+                PRODUCTS
+            } else if is_among(untied) {
+                TIE
+            } else {
+                "another copy"
+            });
+        }
+        broken.into_iter().map(String::from).collect()
+    }
+
+    pub fn slices(&self, role: Role) -> impl Iterator<Item = SliceId> {
         (0..self.layouts.len() as SliceId).filter(move |&slice| self.map().role(slice) == role)
     }
 }
 
-fn first_variable(steps: &Steps<Fr>, step: u32) -> Variable {
+pub fn first_variable(steps: &Steps<Fr>, step: u32) -> Variable {
     steps.variables() - (steps.count() - step) * steps.step().program.template().variables
 }
 
@@ -168,7 +206,7 @@ impl Draft {
 
 #[derive(Clone)]
 pub struct Slot {
-    pub inputs: Inputs<Fr>,
+    pub(super) inputs: Inputs<Fr>,
     signer: Secret,
     domain: u128,
 }
@@ -259,7 +297,7 @@ impl<'a> Forgery<'a> {
     }
 
     /// Changes what was chosen for a slot. Its signature follows.
-    pub fn with(mut self, slot: usize, change: impl FnOnce(&mut Inputs<Fr>)) -> Self {
+    pub(super) fn with(mut self, slot: usize, change: impl FnOnce(&mut Inputs<Fr>)) -> Self {
         change(&mut self.slots[slot].inputs);
         self
     }
@@ -289,28 +327,7 @@ impl<'a> Forgery<'a> {
         let public_inputs = Vec::from_iter((0..10).map(|k| run.wires[&system.wire(target.public(k))]));
         let mut witnesses = run.witnesses;
         witnesses[0][1..=10].copy_from_slice(&public_inputs);
-
-        let mut broken = BTreeSet::new();
-        for ((slice, Layout { template, .. }), values) in (0..).zip(&target.layouts).zip(&witnesses) {
-            for (number, row) in (0..).zip(&template.rows).skip(if slice == 0 { 10 } else { 0 }) {
-                if template.gates[row.gate as usize].evaluate(row.wires.map(|v| values[v as usize])) != Fr::ZERO {
-                    let label = template.label(number);
-                    broken.insert(label.split_once(": ").map_or(label, |(_step, label)| label));
-                }
-            }
-        }
-        let at = |(slice, variable): Port| witnesses[slice as usize][variable as usize];
-        for ends in system.links.iter().filter(|&&[from, to]| at(from) != at(to)) {
-            let is_among = |ports: &[Port]| ends.iter().any(|end| ports.contains(end));
-            broken.insert(if is_among(&products) {
-                PRODUCTS
-            } else if is_among(&untied) {
-                TIE
-            } else {
-                "another copy"
-            });
-        }
-        Outcome { broken: broken.into_iter().map(String::from).collect(), public_inputs, witnesses }
+        Outcome { broken: target.broken(&witnesses, &untied), public_inputs, witnesses }
     }
 }
 

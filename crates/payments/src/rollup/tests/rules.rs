@@ -12,19 +12,19 @@ use crate::parts::hash::compress;
 use crate::parts::signature::Secret;
 
 /// These have 1,000 each. The victim shares the thief's leaf.
-const THIEF: u32 = 2;
-const VICTIM: u32 = 3;
-const FRIEND: u32 = 21;
+pub const THIEF: u32 = 2;
+pub const VICTIM: u32 = 3;
+pub const FRIEND: u32 = 21;
 const WORN_OUT: u32 = 40;
 /// It has no key, and nothing.
-const NEWCOMER: u32 = 49;
+pub const NEWCOMER: u32 = 49;
 /// Where the slots' state has the fees and the domain, and where the collectors' has the tally.
 const FEES: usize = 4;
 const SIGNED_DOMAIN: usize = 5;
 const TIMINGS_HASH: usize = 9;
 const BRIDGE_VALUE: usize = 10;
 /// The label of a plain slice's last row.
-const SUM: &str = "the sum is zero";
+pub const SUM: &str = "the sum is zero";
 
 pub fn start() -> Accounts {
     let count = CUT.accounts_max() as usize;
