@@ -417,12 +417,14 @@ impl Run<'_> {
         }
     }
 
-    /// Each group starts where a hash slice does.
     fn plain(&mut self, signed: &[Signed]) {
         let target = self.forgery.target;
         for slice in target.slices(Role::Signatures) {
             let slots = target.map().slots(slice);
-            let chain = self.wires[&self.system.wire(target.entering(target.map().slice_of(slots.start), 3))];
+            let hashes = target.map().slice_of(slots.start);
+            let earlier = &signed[target.map().slots(hashes).start as usize..slots.start as usize];
+            let chain = self.wires[&self.system.wire(target.entering(hashes, CHAIN))];
+            let chain = earlier.iter().map(Signed::challenge).fold(chain, compress);
             let group = target.circuit.signatures.as_ref().unwrap();
             self.witnesses[slice as usize] =
                 group.witness(chain, &signed[slots.start as usize..slots.end as usize]).0.values;
