@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
-"""Times `tutti payments pack` from pipe to pipe.   usage: packer.py FOLDER SECONDS TUTTI [FLAG...]
+"""Times `tutti payments pack`, or `tutti rollup pack`, from pipe to pipe.
+
+usage: packer.py FOLDER SECONDS TUTTI [FLAG...]
 
 FOLDER is from `cargo run --release --example packer_input -- FOLDER`. Its payments come evenly over SECONDS, or at once for 0.
 Give `--blobs`, or the keys with `--dir`. RAYON_NUM_THREADS sets the threads, and TUTTI_KERNELS the arithmetic.
@@ -25,7 +27,7 @@ def main(folder: str, seconds: str, tutti: str, *flags: str) -> None:
         state = shutil.copy(Path(folder) / "first.state", scratch)
         with open(state, "rb") as copy:
             os.fsync(copy)
-        command = [tutti, "payments", "pack", "--state", state, "-", "--out", "-", *flags]
+        command = [tutti, (Path(folder) / "circuit").read_text(), "pack", "--state", state, "-", "--out", "-", *flags]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as packer:
             assert packer.stdin and packer.stdout
             fed = threads.submit(feed, packer.stdin, lines, float(seconds))

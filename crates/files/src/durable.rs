@@ -26,6 +26,11 @@ pub enum Access {
 
 /// Replaces a file in one step, durably. A link to the file stays a link. Anything but a file is refused.
 pub fn replace(path: &Path, bytes: &[u8], access: Access) -> io::Result<()> {
+    replace_with(path, access, |mut file| file.write_all(bytes))
+}
+
+/// [`replace`], with whatever `fill` writes to an empty file.
+pub fn replace_with(path: &Path, access: Access, fill: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
     let path = follow_links(path);
     let old = match path.metadata() {
         Ok(old) if old.is_file() => Some(old.permissions()),
@@ -33,23 +38,28 @@ pub fn replace(path: &Path, bytes: &[u8], access: Access) -> io::Result<()> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => None,
         Err(error) => return Err(error),
     };
-    write_in_one_step(&path, bytes, access, old.filter(|_| access == Access::Usual))
+    write_in_one_step(&path, access, old.filter(|_| access == Access::Usual), fill)
 }
 
 /// Writes a private file that belongs to the program, in one step, durably, and makes its folder if need be. Unlike
 /// [`replace`], it takes the place of whatever has that name, so a secret follows no link, and a damaged copy is mended.
 pub fn replace_own(path: &Path, bytes: &[u8]) -> io::Result<()> {
     create_folder(folder_of(path))?;
-    write_in_one_step(path, bytes, Access::Private, None)
+    write_in_one_step(path, Access::Private, None, |mut file| file.write_all(bytes))
 }
 
-fn write_in_one_step(path: &Path, bytes: &[u8], access: Access, kept: Option<Permissions>) -> io::Result<()> {
+fn write_in_one_step(
+    path: &Path,
+    access: Access,
+    kept: Option<Permissions>,
+    fill: impl FnOnce(&File) -> io::Result<()>,
+) -> io::Result<()> {
     let mode = if access == Access::Private || kept.is_some() { OWNER_ONLY } else { READ_AND_WRITE };
-    let mut file = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(folder_of(path))?;
+    let file = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(folder_of(path))?;
     if let Some(kept) = kept {
         let _ = file.as_file().set_permissions(kept); // Some file systems have no modes.
     }
-    file.write_all(bytes)?;
+    fill(file.as_file())?;
     persist(file, path)
 }
 

@@ -19,7 +19,9 @@ use crate::gadgets::{Checked, Rows, SHARED_PER_SLOT, TUPLE_VALUES, binding_step,
 use crate::layout::{Kind, Kinds};
 use crate::replay::{Filled, Replay};
 use crate::slices::Slices;
-use crate::{Arrangement, Checkpoint, Cut, Design, Params, ParamsError, PaymentField, Role, lanes};
+use crate::{
+    Arrangement, Checkpoint, Cut, Design, Params, ParamsError, PaymentField, Role, State, Traffic, generate, lanes,
+};
 
 /// The root and the payments hash each enter a slice, and leave it.
 const CHECKPOINT_LINKS: u32 = 4;
@@ -370,6 +372,7 @@ impl<R: Design> Circuit<R::Field> for Payments<R> {
     }
 
     fn example(&self, _: SliceId) -> Result<Example, Unavailable> {
-        Ok(Example::Batch(R::example(self, example_accounts(self.cut()))))
+        let mut state = State::for_tests(example_accounts(self.cut()), self.chain_id());
+        Ok(Example::Batch(generate(&mut state, self, Traffic::default())))
     }
 }

@@ -1,7 +1,6 @@
 //! What sets one circuit's rows apart from another's. The cut tree, the sizes and the splitter are written once, over
 //! [`Design`].
 
-use bytes::Bytes;
 use rayon::prelude::*;
 use tutti_circuit::{Builder, Ports, Refusal, ShapeError, SliceId, Step, Steps, Template, Variable, Witness};
 
@@ -13,15 +12,15 @@ use crate::gadgets::{
 use crate::poseidon::input;
 use crate::replay::{Filled, Replay};
 use crate::signature::challenge;
-use crate::traffic::{Traffic, generate, sign, test_keys};
-use crate::{Checkpoint, Cut, Invalid, Leaf, Params, Payment, PaymentField, Payments, Rules, State, tree};
+use crate::traffic::{sign, test_keys};
+use crate::{Checkpoint, Cut, Invalid, Leaf, Packable, Params, Payment, PaymentField, Payments, tree};
 
 /// How many made-up accounts pay each other in [`Circuit::example`](tutti_circuit::Circuit::example).
 const EXAMPLE_ACCOUNTS: u32 = 1024;
 
-/// The rows that prove some [`Rules`]. Only this crate can implement it.
+/// The rows that prove some [`Rules`](crate::Rules). Only this crate can implement it.
 #[allow(private_interfaces, reason = "other crates only name the trait, as a bound")]
-pub trait Design: Rules {
+pub trait Design: Packable {
     /// The variables of a step of slots.
     #[doc(hidden)]
     type SlotInputs: Send + Sync;
@@ -94,13 +93,9 @@ pub trait Design: Rules {
         slice: SliceId,
         input: &Input<Self>,
     ) -> (Witness<Self::Field>, Result<(), Refusal>);
-
-    /// A full batch from so many made-up accounts.
-    #[doc(hidden)]
-    fn example(circuit: &Payments<Self>, accounts: u32) -> Bytes;
 }
 
-/// The accounts for [`Design::example`].
+/// The accounts for [`Circuit::example`](tutti_circuit::Circuit::example).
 pub(crate) fn example_accounts(cut: Option<Cut>) -> u32 {
     cut.map_or(EXAMPLE_ACCOUNTS, |cut| cut.accounts_max().min(EXAMPLE_ACCOUNTS))
 }
@@ -213,9 +208,5 @@ impl<F: PaymentField> Design for F {
         }
         let verdict = circuit.solve(slice, steps, &mut witness);
         (witness, verdict)
-    }
-
-    fn example(circuit: &Payments<F>, accounts: u32) -> Bytes {
-        generate(&mut State::for_tests(accounts, circuit.chain_id()), circuit, Traffic::default())
     }
 }

@@ -6,9 +6,7 @@ use ark_ec::CurveConfig;
 use ark_ec::scalar_mul::BatchMulPreprocessing;
 use ark_ec::twisted_edwards::{Affine, MontCurveConfig, Projective, TECurveConfig};
 use ark_ff::MontFp;
-use rayon::prelude::*;
-use tutti_circuit::batch::Word;
-use tutti_kernels::{Formula, Scalar};
+use tutti_kernels::Scalar;
 
 use crate::DEPTH;
 use crate::poseidon::Poseidon;
@@ -87,12 +85,6 @@ pub(crate) fn hash<F: PaymentField>(left: F, right: F) -> F {
     F::constants().poseidon2.hash(&[left, right])
 }
 
-/// [`hash`] of each pair, on all threads.
-pub(crate) fn hash_all<F: PaymentField>(pairs: impl IndexedParallelIterator<Item = (F, F)>) -> Vec<F> {
-    let (left, right): (Vec<F>, Vec<F>) = pairs.unzip();
-    F::constants().poseidon2.hash_columns(&[&left, &right])
-}
-
 /// 2^256. In memory, each element is a number that is this many times its value.
 pub(crate) fn radix<F: PaymentField>() -> F {
     F::from(2).pow([256])
@@ -101,18 +93,6 @@ pub(crate) fn radix<F: PaymentField>() -> F {
 /// `number` over the [`radix`], which takes no arithmetic. A formula can then make up for that in vector lanes.
 pub(crate) fn over_radix<F: PaymentField>(number: u64) -> F {
     F::from_montgomery_words([number, 0, 0, 0]).expect("one word is below the modulus")
-}
-
-/// The element of each word, in vector lanes. `None` if any is the modulus or more.
-pub(crate) fn from_words<'a, F: PaymentField>(words: impl Iterator<Item = &'a Word>, elements: &mut [F]) -> Option<()> {
-    let mut unscaled = Vec::with_capacity(elements.len());
-    for word in words {
-        let limb = |k: usize| u64::from_be_bytes(word.as_chunks().0[3 - k]);
-        unscaled.push(F::from_montgomery_words(std::array::from_fn(limb))?);
-    }
-    let rows = Formula::new(unscaled.len());
-    (rows.column(&unscaled) * radix::<F>()).store(elements);
-    Some(())
 }
 
 /// Baby Jubjub as ERC-2494 and circomlib give it, with their base point `B8`. arkworks' own has other coordinates.

@@ -1,7 +1,6 @@
 //! The packer's files: payments and a state in, a batch and the next state out.
 
-use std::collections::BTreeSet;
-use std::fs::File;
+use std::fs;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
@@ -13,10 +12,10 @@ use tutti_files::{Access, Draft, Ending, Sink, Transaction};
 use crate::genesis::{self, Purpose};
 use crate::json::{self, Settings};
 use crate::pipe::Arrivals;
-use crate::state::large_vec;
+use crate::state::StateKind;
 use crate::{
-    BlobError, Blobs, CheckpointWords, Invalid, PackError, Packer, Packing, Payment, PaymentField, Sealed, Snapshot,
-    State, StateFile, Target, UndoLog, batch,
+    BlobError, Blobs, CheckpointWords, DEPTH, Escape, Invalid, PackError, Packable, Packer, Packing, Payment,
+    PaymentField, RollupRules, Sealed, State, StateFile, Tally, Target, UndoLog, batch,
 };
 
 type Bn254 = ark_bn254::Fr;
@@ -24,7 +23,7 @@ type Bls12_381 = ark_bls12_381::Fr;
 
 /// The files of `tutti payments pack`.
 pub struct PackFiles<'a> {
-    /// The state. It is replaced once the batch is safely written, unless the packing is unchecked.
+    /// The state. It moves on once the batch is safely written, unless the packing is unchecked.
     pub state: &'a Path,
     /// The accounts to start from. Give this only if there is no state yet.
     pub genesis: Option<&'a Path>,
@@ -88,8 +87,16 @@ pub enum FileError {
          `tutti payments open` makes the openings of any blobs"
     )]
     StateBehind { error: Box<FileError> },
-    #[error("{} is damaged, or is not a payments state on {curve}; restore it from a copy", .path.display())]
-    Damaged { path: PathBuf, curve: &'static str },
+    #[error("{} is damaged, or is not a payments state; restore it from a copy", .0.display())]
+    Damaged(PathBuf),
+    #[error("{} is a state of {found}, and not of {expected}; check the file's name and the command", .path.display())]
+    OtherKind { path: PathBuf, found: String, expected: String },
+    #[error("{} has no contract yet; give --chain-id and --contract", .0.display())]
+    NoDomain(PathBuf),
+    #[error("{} is for another contract or chain; check --chain-id and --contract, or leave them out", .0.display())]
+    OtherDomain(PathBuf),
+    #[error("there is no account {0}, since the tree has room for 2^{DEPTH}")]
+    NoAccount(u32),
     #[error("there is no state at {}; give --genesis to start one", .0.display())]
     NoState(PathBuf),
     #[error("{} already holds a state; leave out --genesis to go on from it, or name another file", .0.display())]
@@ -142,6 +149,8 @@ pub enum FileError {
     BlobsOnBn254,
     #[error("{} is not one batch's blobs: {error}; docs/blobs.md gives the format", .path.display())]
     Blobs { path: PathBuf, error: BlobError },
+    #[error("{} is not a bridge list; docs/blobs.md gives the format", .0.display())]
+    BridgeList(PathBuf),
     #[error(
         "payment {index} of {} is invalid here: {why}; give every batch's blobs once, in the order of settlement",
         .path.display()
@@ -172,6 +181,17 @@ pub enum FileError {
     Output(#[from] tutti_files::Error),
 }
 
+/// Gives a state to code that is generic over its rules.
+macro_rules! with_any_state {
+    ($any:expr, |$state:pat_param| $work:expr) => {
+        match $any {
+            AnyState::Bn254($state) => $work,
+            AnyState::Bls12_381($state) => $work,
+            AnyState::Rollup($state) => $work,
+        }
+    };
+}
+
 /// Packs a file of payments. The curve and the chain id are those of the state, or of the genesis. If another command is
 /// changing the state, this waits for it.
 ///
@@ -191,13 +211,66 @@ pub fn pack_files(
         AnyState::Bn254(_) if packing.blobs => Err(FileError::BlobsOnBn254),
         AnyState::Bn254(state) => pack(state, files, packing, admit),
         AnyState::Bls12_381(state) => pack(state, files, packing, admit),
+        AnyState::Rollup(_) => Err(not_payments(files.state)),
     }
 }
 
-/// A state on the curve that its file names.
+/// [`pack_files`] for `rollup`, which always has blobs. If there is no state yet, it starts from the empty tree.
+///
+/// `domain` is [the contract's](crate::domain_of). A state that has been packed from knows that already.
+pub fn pack_rollup(
+    state: &Path,
+    domain: Option<u128>,
+    operations: Source,
+    out: Sink,
+    packing: Packing,
+    admit: impl FnOnce(&Bytes) -> Result<(), String>,
+) -> Result<Packed, FileError> {
+    Blobs::prepare();
+    let state_file = StateFile::lock(state)?;
+    let files = PackFiles { state: state_file.path(), genesis: None, payments: operations, out };
+    let rollup = open_rollup(files.state)?;
+    let domain = match (rollup.domain(), domain) {
+        (NO_DOMAIN, None) => return Err(FileError::NoDomain(state.into())),
+        (NO_DOMAIN, Some(domain)) => domain,
+        (its, Some(domain)) if its != domain => return Err(FileError::OtherDomain(state.into())),
+        (its, _) => its,
+    };
+    pack(rollup.with_domain(domain), files, Packing { blobs: true, ..packing }, admit)
+}
+
+/// Blobs do not give the domain, so a state that was rebuilt from them has this until it is packed from.
+const NO_DOMAIN: u128 = 0;
+
+/// The state in a file, or the empty one if there is no such file.
+pub(crate) fn open_rollup(path: &Path) -> Result<State<RollupRules>, FileError> {
+    if path.exists() { State::open(path) } else { Ok(State::empty(NO_DOMAIN)) }
+}
+
+pub(crate) fn not_payments(state: &Path) -> FileError {
+    let found = StateKind::of::<RollupRules>().to_string();
+    FileError::OtherKind { path: state.into(), found, expected: format!("`{}`", crate::KIND) }
+}
+
+/// What an account of the `rollup` state in a file needs in order to escape, and the checkpoint that the state is at.
+pub fn escape_from_file(path: &Path, account: u32) -> Result<(Escape, CheckpointWords), FileError> {
+    let state = State::<RollupRules>::open(path)?;
+    let escape = state.escape(account).ok_or(FileError::NoAccount(account))?;
+    state.check().map(|()| (escape, state.checkpoint_words()))
+}
+
+/// Reads all of a state's file, and fails if any of that is damaged. Other work notices only what it reads.
+pub fn check_file(path: &Path) -> Result<(CheckpointWords, Tally), FileError> {
+    with_any_state!(AnyState::load(path)?, |state| state
+        .check_all()
+        .map(|()| (state.checkpoint_words(), state.tally())))
+}
+
+/// A state of the circuit and the curve that its file names.
 pub(crate) enum AnyState {
     Bn254(State<Bn254>),
     Bls12_381(State<Bls12_381>),
+    Rollup(State<RollupRules>),
 }
 
 impl AnyState {
@@ -220,18 +293,22 @@ impl AnyState {
     }
 
     fn load(path: &Path) -> Result<Self, FileError> {
-        let bytes = read(path)?;
-        if bytes.starts_with(&State::<Bls12_381>::prefix()) {
-            State::decode(path, bytes).map(Self::Bls12_381)
-        } else {
-            State::decode(path, bytes).map(Self::Bn254)
+        match StateKind::of_file(path)? {
+            kind if kind == StateKind::of::<RollupRules>() => State::open(path).map(Self::Rollup),
+            kind if kind == StateKind::of::<Bls12_381>() => State::open(path).map(Self::Bls12_381),
+            _ => State::open(path).map(Self::Bn254),
         }
     }
 }
 
 /// Reads a file of signed payments. It does not check them.
 pub fn read_payments<F: PaymentField>(path: &Path) -> Result<Vec<Payment<F>>, FileError> {
-    json::parse_payments(&read(path)?).map_err(json_error(path))
+    read_operations::<F>(path)
+}
+
+/// [`read_payments`] for either circuit.
+pub fn read_operations<R: Packable>(path: &Path) -> Result<Vec<R::Operation>, FileError> {
+    json::parse_operations::<R>(&read(path)?).map_err(json_error(path))
 }
 
 /// Takes the state in a file to `target`, by its undo log, and returns the checkpoint that it is then at.
@@ -243,26 +320,39 @@ impl StateFile {
     /// As [`UndoLog::prune`], but it refuses to delete a record that the state needs in order to reach `proven`.
     /// It also deletes the kept payments of abandoned batches, once no rewind can make any of them valid again.
     pub fn prune(&self, proven: CheckpointWords, keep: usize) -> Result<usize, FileError> {
-        match AnyState::load(self.path())? {
-            AnyState::Bn254(state) => prune(&state, self.path(), proven, keep),
-            AnyState::Bls12_381(state) => prune(&state, self.path(), proven, keep),
-        }
+        with_any_state!(AnyState::load(self.path())?, |state| prune(&state, self.path(), proven, keep))
     }
 
     /// As [`rewind_file`].
     pub fn rewind(&self, target: Target) -> Result<Rewound, FileError> {
-        match self.state_or_genesis()? {
-            AnyState::Bn254(state) => rewind(state, self.path(), target),
-            AnyState::Bls12_381(state) => rewind(state, self.path(), target),
-        }
+        with_any_state!(self.state_or_genesis()?, |state| rewind(state, self.path(), target))
     }
 
-    /// The name of the state's curve, and its chain id.
-    pub fn chain(&self) -> Result<(&'static str, u64), FileError> {
-        Ok(match self.state_or_genesis()? {
-            AnyState::Bn254(state) => (Bn254::NAME, state.chain_id()),
-            AnyState::Bls12_381(state) => (Bls12_381::NAME, state.chain_id()),
-        })
+    /// The names of the state's circuit and of its curve, its [domain](State::domain), and its undo log.
+    pub fn describe(&self) -> Result<(&'static str, &'static str, u128, UndoLog), FileError> {
+        fn describe<R: Packable>(state: &State<R>, path: &Path) -> (&'static str, &'static str, u128, UndoLog) {
+            (R::KIND, R::Field::NAME, state.domain(), UndoLog::of_rules::<R>(path))
+        }
+        Ok(with_any_state!(self.state_or_genesis()?, |state| describe(&state, self.path())))
+    }
+
+    /// Has `make` advance the state, or the `first` if there is none yet, and saves that once `keep` has kept what was
+    /// made. It reads only the accounts that are needed. Trust what `make` has seen only once `keep` is called.
+    pub fn advance<R: Packable, T, E: From<FileError>>(
+        &self,
+        first: impl FnOnce() -> State<R>,
+        make: impl FnOnce(&mut State<R>) -> Result<T, E>,
+        keep: impl FnOnce(&T) -> Result<(), E>,
+    ) -> Result<T, E> {
+        let mut state = if self.path().exists() { State::open(self.path())? } else { first() };
+        let before = state.snapshot();
+        let made = make(&mut state);
+        // The record goes first, so that the state can be taken to the end of any batch that was kept.
+        let made = state.check().map_err(E::from).and(made)?;
+        UndoLog::of_rules::<R>(self.path()).record(&before, &state)?;
+        keep(&made)?;
+        state.write(self.path())?;
+        Ok(made)
     }
 
     fn state_or_genesis(&self) -> Result<AnyState, FileError> {
@@ -271,13 +361,8 @@ impl StateFile {
     }
 }
 
-fn prune<F: PaymentField>(
-    state: &State<F>,
-    path: &Path,
-    proven: CheckpointWords,
-    keep: usize,
-) -> Result<usize, FileError> {
-    let log = UndoLog::of(path);
+fn prune<R: Packable>(state: &State<R>, path: &Path, proven: CheckpointWords, keep: usize) -> Result<usize, FileError> {
+    let log = UndoLog::of_rules::<R>(path);
     let batches = log.route(state.checkpoint_words(), proven)?.forward.len();
     if batches > keep {
         return Err(FileError::BehindTheProof { batches });
@@ -290,16 +375,16 @@ fn prune<F: PaymentField>(
     Ok(deleted)
 }
 
-fn rewind<F: PaymentField>(mut state: State<F>, path: &Path, target: Target) -> Result<Rewound, FileError> {
-    let log = UndoLog::of(path);
+fn rewind<R: Packable>(mut state: State<R>, path: &Path, target: Target) -> Result<Rewound, FileError> {
+    let log = UndoLog::of_rules::<R>(path);
     let rewound = log.rewind(&mut state, target)?;
-    replace(path, &state.to_bytes())?;
+    state.write(path)?;
     log.forget_genesis();
     Ok(rewound)
 }
 
-fn pack<F: PaymentField>(
-    mut state: State<F>,
+fn pack<R: Packable>(
+    mut state: State<R>,
     files: PackFiles,
     packing: Packing,
     admit: impl FnOnce(&Bytes) -> Result<(), String>,
@@ -314,45 +399,53 @@ fn pack<F: PaymentField>(
     let room = packing.slots_max() as usize;
     let (arrivals, packing): (Box<dyn Iterator<Item = _>>, _) = match payments {
         Source::File(path) => {
-            let payments = json::parse_batch(&read(path)?).map_err(json_error(path))?;
-            let packing = packing.for_payments::<F>(payments.len());
+            let payments = json::parse_batch::<R>(&read(path)?).map_err(json_error(path))?;
+            let packing = packing.for_payments::<R>(payments.len());
             (Box::new([Ok(payments)].into_iter()), packing)
         }
-        Source::Pipe(pipe) => (Box::new(Arrivals::new(pipe, Ending::Closed, room)), packing),
-        Source::MarkedPipe(pipe) => (Box::new(Arrivals::new(pipe, Ending::Marked, room)), packing),
+        Source::Pipe(pipe) => (Box::new(Arrivals::<R>::new(pipe, Ending::Closed, room)), packing),
+        Source::MarkedPipe(pipe) => (Box::new(Arrivals::<R>::new(pipe, Ending::Marked, room)), packing),
     };
     admit(&state.packer(packing).finish()).map_err(FileError::WouldBeRefused)?;
     if packing.blobs {
         create_folder(&files.state.with_added_extension("blobs"))?;
     }
-    let log = UndoLog::of(files.state);
-    if files.genesis.is_some() && !packing.unchecked {
-        log.keep_genesis(&state.to_bytes())?;
+    let log = UndoLog::of_rules::<R>(files.state);
+    if !files.state.exists() && !packing.unchecked {
+        log.keep_genesis(&state)?;
     }
     let (before, first) = (state.snapshot(), state.checkpoint());
 
     let mut packer = state.packer(packing);
     // The header opens the upload, so it does not wait for a payment.
     out.write(&packer.take())?;
-    let Filled { payments, named, draft, sealed: Sealed { bytes: end, checkpoint: last, blobs } } =
-        fill(packer, arrivals, &mut out, keeps_payments.then_some(&log))?;
+    let filled = fill(packer, arrivals, &mut out, keeps_payments.then_some(&log));
+    // An account that could not be read makes a payment look invalid.
+    let Filled { payments, fees, draft, sealed: Sealed { bytes: end, checkpoint: last, blobs } } =
+        state.check().and(filled)?;
 
     // Payments from a pipe cannot be read again. So before the batch is sealed, they are saved, and
     // so are its blobs, and the record that can take the state to its end. The state and the openings would hold the seal up.
     let save_blobs = || blobs.map(|blobs| save_blobs(&blobs, files.state, batch_file).map(|path| (path, blobs)));
     let keep = || draft.map(|draft| log.keep_payments(&before, state.checkpoint_words(), draft));
-    let record = || log.record_among(named, &before, &state);
+    let record = || log.record(&before, &state);
     let (kept, (blobs, recorded)) = rayon::join(keep, || rayon::join(save_blobs, record));
     let (kept, blobs, ()) = (kept.transpose()?, blobs.transpose()?, recorded?);
     let batch = out.seal(&end)?;
-    if !packing.unchecked {
-        replace(files.state, &state.to_bytes()).map_err(|error| FileError::StateBehind { error: error.into() })?;
-        log.forget_genesis();
-    }
+    let save_state = || {
+        let saved = (!packing.unchecked).then(|| state.write(files.state).map(|()| log.forget_genesis()));
+        saved.transpose().map_err(|error| FileError::StateBehind { error: error.into() })
+    };
+    let open_blobs = || blobs.as_ref().map(|(path, blobs)| blobs.save_openings(path)).transpose();
+    let (saved, opened) = rayon::join(save_state, open_blobs);
+    saved.and(opened.map_err(|error| FileError::NoOpenings { error: error.into() }))?;
     let mut public_inputs: Vec<_> = batch::public_inputs(first, last).into_iter().map(to_word).collect();
-    if let Some((path, blobs)) = &blobs {
-        blobs.save_openings(path).map_err(|error| FileError::NoOpenings { error: error.into() })?;
-        public_inputs.extend([blobs.point(), blobs.value(), to_word(F::from(payments as u64))]);
+    if let Some((_, blobs)) = &blobs {
+        let word = |number: u128| to_word(R::Field::from(number));
+        public_inputs.extend([blobs.point(), blobs.value(), word(payments as u128)]);
+        public_inputs.extend(
+            blobs.bridge_value().into_iter().flat_map(|value| [word(state.domain()), word(fees.into()), value]),
+        );
     }
     let blobs = blobs.map(|(path, _)| path);
     Ok(Packed { payments, bytes: batch.len(), public_inputs, blobs, kept })
@@ -361,33 +454,32 @@ fn pack<F: PaymentField>(
 /// A batch whose end has not been sent.
 struct Filled<F> {
     payments: usize,
-    /// The accounts that they name.
-    named: BTreeSet<u32>,
+    fees: u64,
     draft: Option<Draft>,
     sealed: Sealed<F>,
 }
 
 /// Packs and sends payments as they arrive. Meanwhile, another thread writes them to a draft in `log`, if that is given.
-fn fill<F: PaymentField>(
-    mut packer: Packer<F>,
-    arrivals: impl Iterator<Item = serde_json::Result<Vec<Payment<F>>>>,
+fn fill<R: Packable>(
+    mut packer: Packer<R>,
+    arrivals: impl Iterator<Item = serde_json::Result<Vec<R::Operation>>>,
     out: &mut Transaction,
     log: Option<&UndoLog>,
-) -> Result<Filled<F>, FileError> {
+) -> Result<Filled<R::Field>, FileError> {
     std::thread::scope(|scope| {
         let (to_draft, groups) = mpsc::channel();
-        let drafting = scope.spawn(|| log.map_or(Ok(None), |log| log.draft_payments(groups)));
-        let mut named = BTreeSet::new();
+        let drafting = scope.spawn(|| log.map_or(Ok(None), |log| log.draft_payments::<R>(groups)));
+        let mut fees = 0;
         for payments in arrivals {
             let payments = payments.map_err(FileError::PipedJson)?;
             let _ = to_draft.send(payments.clone()); // If that thread has failed, its result says why.
-            named.extend(payments.iter().flat_map(|payment| [payment.from, payment.to]));
+            fees += payments.iter().map(R::fee).sum::<u64>();
             packer.extend(&payments).map_err(explain)?;
             out.write(&packer.take())?;
         }
         drop(to_draft);
         let (payments, sealed) = (packer.payments(), packer.seal());
-        Ok(Filled { payments, named, draft: drafting.join().expect("writing a draft does not panic")?, sealed })
+        Ok(Filled { payments, fees, draft: drafting.join().expect("writing a draft does not panic")?, sealed })
     })
 }
 
@@ -413,7 +505,7 @@ fn explain(error: PackError) -> FileError {
         PackError::Invalid { why: Invalid::Nonce { nonce, expected }, .. } if nonce < expected => {
             FileError::NonceUsed(error)
         }
-        PackError::Full { .. } => FileError::TooMany(error),
+        PackError::Full { .. } | PackError::BridgeFull => FileError::TooMany(error),
         error => error.into(),
     }
 }
@@ -428,30 +520,10 @@ impl<F: PaymentField> State<F> {
             curve => Err(FileError::OtherCurve { path: path.into(), found: curve.into(), expected: F::NAME }),
         }
     }
-
-    /// Reads a state's file.
-    pub fn load(path: &Path) -> Result<Self, FileError> {
-        Self::decode(path, read(path)?)
-    }
-
-    /// Replaces the file at `path`, once its undo log holds the way back to `before`. After a crash the file holds the
-    /// old state or the new one, whole. If anything else may change that file, hold its [`StateFile`] from before the load.
-    pub fn save(&self, path: &Path, before: &Snapshot) -> Result<(), FileError> {
-        UndoLog::of(path).record(before, self)?;
-        replace(path, &self.to_bytes())
-    }
-
-    fn decode(path: &Path, bytes: Vec<u8>) -> Result<Self, FileError> {
-        Self::from_bytes(&bytes).ok_or_else(|| FileError::Damaged { path: path.into(), curve: F::NAME })
-    }
 }
 
 pub(crate) fn read(path: &Path) -> Result<Vec<u8>, FileError> {
-    let read = |mut file: File| {
-        let mut bytes = large_vec(file.metadata()?.len() as usize);
-        file.read_to_end(&mut bytes).map(|_| bytes)
-    };
-    File::open(path).and_then(read).map_err(|error| FileError::Read { path: path.into(), error })
+    fs::read(path).map_err(|error| FileError::Read { path: path.into(), error })
 }
 
 pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {

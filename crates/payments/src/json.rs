@@ -11,7 +11,7 @@ use serde_json::{Value, from_str};
 use tutti_files::json::{Exact, integer};
 use tutti_files::{END_MARK, Ending, Piece, Progress, text};
 
-use crate::{Account, CHAIN_ID_DEFAULT, Funds, Payment, PaymentField, Signature};
+use crate::{Account, CHAIN_ID_DEFAULT, Funds, Packable, Payment, PaymentField, Signature};
 
 const NUMBER_CHARS_SHOWN: usize = 100;
 
@@ -62,20 +62,25 @@ pub(crate) fn accounts<F: PaymentField>(genesis: &[u8]) -> serde_json::Result<Ve
 
 /// Reads signed payments: any number of objects and lists of them, one after another. It does not check them.
 pub fn parse_payments<F: PaymentField>(json: &[u8]) -> serde_json::Result<Vec<Payment<F>>> {
-    Ok(parse(json)?.0)
+    parse_operations::<F>(json)
 }
 
-/// [`parse_payments`] for a whole batch, whose file may not be blank.
-pub(crate) fn parse_batch<F: PaymentField>(json: &[u8]) -> serde_json::Result<Vec<Payment<F>>> {
-    let (payments, progress) = parse(json)?;
+/// [`parse_payments`] for either circuit.
+pub fn parse_operations<R: Packable>(json: &[u8]) -> serde_json::Result<Vec<R::Operation>> {
+    Ok(parse::<R>(json)?.0)
+}
+
+/// [`parse_operations`] for a whole batch, whose file may not be blank.
+pub(crate) fn parse_batch<R: Packable>(json: &[u8]) -> serde_json::Result<Vec<R::Operation>> {
+    let (payments, progress) = parse::<R>(json)?;
     Ending::Closed.check(progress).map(|()| payments)
 }
 
 /// It cannot ask `Deserializer::end` whether more follows, as a pipe's reader does: in a string, that counts every line so far.
-fn parse<F: PaymentField>(json: &[u8]) -> serde_json::Result<(Vec<Payment<F>>, Progress)> {
+fn parse<R: Packable>(json: &[u8]) -> serde_json::Result<(Vec<R::Operation>, Progress)> {
     let (mut payments, mut progress) = (Vec::new(), Progress::Empty);
     for group in serde_json::Deserializer::from_str(&text::decode(json)).into_iter() {
-        let Group(piece, more) = group?;
+        let Group::<R>(piece, more) = group?;
         progress = Ending::Closed.after(progress, piece)?;
         payments.extend(more);
     }
@@ -83,10 +88,10 @@ fn parse<F: PaymentField>(json: &[u8]) -> serde_json::Result<(Vec<Payment<F>>, P
 }
 
 /// [`parse_batch`] for a pipe. It hands each payment over as soon as it has been read, and fails if `take` says no.
-pub(crate) fn each_payment<F: PaymentField>(
+pub(crate) fn each_payment<R: Packable>(
     json: impl Read,
     ending: Ending,
-    mut take: impl FnMut(Payment<F>) -> bool,
+    mut take: impl FnMut(R::Operation) -> bool,
 ) -> serde_json::Result<()> {
     let mut json = serde_json::Deserializer::from_reader(text::piped(json));
     let mut progress = Progress::Empty;
@@ -94,7 +99,7 @@ pub(crate) fn each_payment<F: PaymentField>(
         match json.end() {
             // More follows, and none of it has been consumed.
             Err(error) if error.is_syntax() => {
-                progress = ending.after(progress, json.deserialize_any(GroupVisitor(&mut take, PhantomData))?)?;
+                progress = ending.after(progress, json.deserialize_any(GroupVisitor(&mut take, PhantomData::<R>))?)?;
             }
             ended => return ended.and_then(|()| ending.check(progress)),
         }
@@ -102,38 +107,38 @@ pub(crate) fn each_payment<F: PaymentField>(
 }
 
 /// One of a file's values, and its payments.
-struct Group<F>(Piece, Vec<Payment<F>>);
+struct Group<R: Packable>(Piece, Vec<R::Operation>);
 
-impl<'de, F: PaymentField> Deserialize<'de> for Group<F> {
+impl<'de, R: Packable> Deserialize<'de> for Group<R> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut payments = Vec::new();
         let keep = |payment| {
             payments.push(payment);
             true
         };
-        let piece = deserializer.deserialize_any(GroupVisitor(keep, PhantomData))?;
+        let piece = deserializer.deserialize_any(GroupVisitor(keep, PhantomData::<R>))?;
         Ok(Group(piece, payments))
     }
 }
 
 /// Hands over one payment, or each of a list of them.
-struct GroupVisitor<T, F>(T, PhantomData<F>);
+struct GroupVisitor<T, R>(T, PhantomData<R>);
 
-impl<F: PaymentField, T: FnMut(Payment<F>) -> bool> GroupVisitor<T, F> {
-    fn take<E: de::Error>(&mut self, payment: PaymentJson<F>) -> Result<(), E> {
-        if self.0(payment.into()) { Ok(()) } else { Err(E::custom("no more payments are wanted")) }
+impl<R: Packable, T: FnMut(R::Operation) -> bool> GroupVisitor<T, R> {
+    fn take<E: de::Error>(&mut self, Written(payment): Written<R>) -> Result<(), E> {
+        if self.0(payment) { Ok(()) } else { Err(E::custom("no more payments are wanted")) }
     }
 }
 
-impl<'de, F: PaymentField, T: FnMut(Payment<F>) -> bool> Visitor<'de> for GroupVisitor<T, F> {
+impl<'de, R: Packable, T: FnMut(R::Operation) -> bool> Visitor<'de> for GroupVisitor<T, R> {
     type Value = Piece;
 
     fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("a payment or a list of payments")
+        write!(f, "one {0} or a list of {0}s", R::NOUN)
     }
 
     fn visit_map<A: de::MapAccess<'de>>(mut self, fields: A) -> Result<Piece, A::Error> {
-        self.take(PaymentJson::deserialize(de::value::MapAccessDeserializer::new(fields))?).map(|()| Piece::Item)
+        self.take(Written::deserialize(de::value::MapAccessDeserializer::new(fields))?).map(|()| Piece::Item)
     }
 
     fn visit_seq<A: de::SeqAccess<'de>>(mut self, mut list: A) -> Result<Piece, A::Error> {
@@ -148,26 +153,34 @@ impl<'de, F: PaymentField, T: FnMut(Payment<F>) -> bool> Visitor<'de> for GroupV
     }
 }
 
-/// Any other field is refused. Nothing would sign it or act on it, whatever its writer expects of a `fee` or a `token`.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields, bound = "F: PaymentField")]
-struct PaymentJson<F> {
-    from: Number<u32>,
-    to: Number<u32>,
-    amount: Number<u64>,
-    nonce: Number<u32>,
-    signature: Fields<SignatureJson<F>>,
+/// An operation, as its circuit has it written.
+struct Written<R: Packable>(R::Operation);
+
+impl<'de, R: Packable> Deserialize<'de> for Written<R> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        R::from_json(deserializer).map(Written)
+    }
 }
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, bound = "F: PaymentField", rename_all = "UPPERCASE")]
-struct SignatureJson<F> {
+pub(crate) struct SignatureJson<F> {
     r8: [Element<F>; 2],
     s: Element<F>,
 }
 
+impl<F> From<Fields<SignatureJson<F>>> for Signature<F> {
+    fn from(Fields(SignatureJson { r8, s }): Fields<SignatureJson<F>>) -> Self {
+        Signature { r8: r8.map(|element| element.0), s: s.0 }
+    }
+}
+
+pub(crate) fn of_signature<F: PaymentField>(Signature { r8: [x, y], s }: Signature<F>) -> String {
+    format!(r#"{{"R8":["{x}","{y}"],"S":"{s}"}}"#)
+}
+
 /// A struct that must be written as an object. Serde would take a list of its values too.
-struct Fields<T>(T);
+pub(crate) struct Fields<T>(T);
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Fields<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
@@ -189,29 +202,13 @@ impl<'de, T: Deserialize<'de>> Visitor<'de> for FieldsVisitor<T> {
     }
 }
 
-impl<F: PaymentField> From<PaymentJson<F>> for Payment<F> {
-    fn from(PaymentJson { from, to, amount, nonce, signature: Fields(signature) }: PaymentJson<F>) -> Self {
-        let signature = Signature { r8: signature.r8.map(|element| element.0), s: signature.s.0 };
-        Payment { from: from.0, to: to.0, amount: amount.0, nonce: nonce.0, signature }
-    }
-}
-
-impl<F: PaymentField> Payment<F> {
-    /// The payment as a line of JSON, with its end.
-    pub fn to_json_line(&self) -> String {
-        let Payment { from, to, amount, nonce, signature: Signature { r8: [x, y], s } } = self;
-        let signature = format_args!(r#"{{"R8":["{x}","{y}"],"S":"{s}"}}"#);
-        format!(r#"{{"amount":"{amount}","from":{from},"nonce":{nonce},"signature":{signature},"to":{to}}}"#) + "\n"
-    }
-}
-
 fn is_list(json: &str) -> bool {
     json.trim_ascii_start().starts_with('[')
 }
 
 /// A whole number that fits in `T`: a JSON number, or a [string of one](integer).
 #[derive(Default)]
-struct Number<T>(T);
+pub(crate) struct Number<T>(pub T);
 
 impl<'de, T: TryFrom<BigUint>> Deserialize<'de> for Number<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
@@ -228,7 +225,7 @@ impl<'de, T: TryFrom<BigUint>> Deserialize<'de> for Number<T> {
 }
 
 /// A number below the field's modulus.
-struct Element<F>(F);
+pub(crate) struct Element<F>(pub F);
 
 impl<'de, F: PaymentField> Deserialize<'de> for Element<F> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {

@@ -43,7 +43,9 @@ mod genesis;
 mod json;
 mod lanes;
 mod layout;
+mod overlay;
 mod pack;
+mod packable;
 mod params;
 pub mod parts;
 mod payment;
@@ -62,21 +64,27 @@ mod tree;
 mod undo;
 
 pub use arrangement::Arrangement;
-pub use blobs::{BLOB_BYTES, BlobError, Blobs, decode_blobs, encode_blobs, rebuild_files};
+pub use blobs::{
+    BLOB_BYTES, BlobError, Blobs, Bridge, decode_blobs, decode_records, encode_blobs, rebuild_files, rebuild_rollup,
+};
 pub use circuit::Payments;
 pub use cut::{Cut, Role};
 pub use design::Design;
 pub use field::PaymentField;
-pub use files::{FileError, PackFiles, Packed, Rewound, Source, pack_files, read_payments, rewind_file};
-pub use json::parse_payments;
+pub use files::{
+    FileError, PackFiles, Packed, Rewound, Source, check_file, escape_from_file, pack_files, pack_rollup,
+    read_operations, read_payments, rewind_file,
+};
+pub use json::{parse_operations, parse_payments};
 pub use pack::{PackError, Packer, Packing, Sealed};
+pub use packable::{BRIDGE_RECORDS_MAX, Escape, Packable, TOTAL_MAX, WHOLE_BALANCE, domain_of};
 pub use params::{Params, ParamsError};
 pub use payment::{Account, Checkpoint, Funds, Invalid, Payment};
 pub use record::{BLOBS_MAX, RECORD_BITS, RECORD_MARK, RECORDS_PER_BLOB, words};
 pub use rollup::{AMOUNT_BITS, FEE_BITS, FEE_UNIT_GWEI, Kind, Operation, Rollup, RollupRules};
 pub use rules::{Leaf, Rules};
 pub use signature::{Point, Signature};
-pub use state::{STATE_MAGIC, State};
+pub use state::{State, Tally};
 pub use state_file::StateFile;
 pub use traffic::{Filled, Flaw, Traffic, generate, generate_over_time, generate_sealed};
 pub use tutti_files::Sink;

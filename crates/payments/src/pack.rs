@@ -2,19 +2,21 @@
 
 use std::collections::BTreeMap;
 
+use ark_ff::PrimeField;
 use bytes::Bytes;
 use rayon::prelude::*;
-use rustc_hash::FxHashMap;
-use tutti_circuit::batch::to_word;
+use tutti_circuit::batch::{Word, to_word};
 
 use crate::batch::{Notes, SECTION_PAYMENTS_MAX, Section, Writer, play};
 use crate::blobs::OpenBlobs;
-use crate::field::hash;
 use crate::gadgets::{Checked, slot_step};
+use crate::overlay::Overlay;
 use crate::record::RECORDS_MAX;
-use crate::signature::{Statement, verify_all};
 use crate::tree::{self, Entry, History, Owner, ROOT, Write};
-use crate::{Blobs, CHAIN_ID_DEFAULT, Checkpoint, Cut, DEPTH, Funds, Invalid, Payment, PaymentField, State};
+use crate::{
+    BRIDGE_RECORDS_MAX, Blobs, Bridge, CHAIN_ID_DEFAULT, Checkpoint, Cut, DEPTH, Invalid, Leaf, Packable, PaymentField,
+    State,
+};
 
 /// Up to this many payments, a batch is taken to be for slices of 2^16 rows.
 const SMALL_BATCH_PAYMENTS_MAX: usize = 4096;
@@ -34,7 +36,7 @@ pub struct Packing {
     pub per_slice: Option<u32>,
     /// The key's capacity. With it, the packer refuses a payment that would not fit.
     pub capacity: Option<u32>,
-    /// Whether the key binds each batch to blobs. [`Packer::seal`] then gives them too.
+    /// Whether the key binds each batch to blobs. [`Packer::seal`] then gives them too. `rollup` always has them.
     // Off, since keys without blobs refuse such a batch. Turn it on exactly when the key has them. It has no gain of
     // its own to measure: journal/blobs.md.
     pub blobs: bool,
@@ -58,9 +60,9 @@ pub struct Sealed<F> {
 
 impl Packing {
     /// The same, with `per_slice` guessed from the size of the batch if it is not given.
-    pub(crate) fn for_payments<F: PaymentField>(self, count: usize) -> Self {
+    pub(crate) fn for_payments<R: Packable>(self, count: usize) -> Self {
         let rows_log2 = if count <= SMALL_BATCH_PAYMENTS_MAX { 16 } else { ROWS_LOG2_DEFAULT };
-        Packing { per_slice: Some(self.per_slice.unwrap_or_else(|| payments_in_rows::<F>(rows_log2))), ..self }
+        Packing { per_slice: Some(self.per_slice.unwrap_or_else(|| payments_in_rows::<R::Field>(rows_log2))), ..self }
     }
 
     /// Whatever the key, a batch's blobs must fit in one transaction.
@@ -82,33 +84,37 @@ pub enum PackError {
     Invalid { index: usize, why: Invalid },
     #[error("the key has room for {capacity} payments, and the batch would fill {slots} slots; send several batches")]
     Full { slots: u64, capacity: u32 },
+    #[error("a batch has room for {BRIDGE_RECORDS_MAX} operations that are not payments; send several batches")]
+    BridgeFull,
     #[error("there are {count} accounts, and the tree has room for 2^{DEPTH}")]
     TooManyAccounts { count: usize },
 }
 
-/// The accounts that one section names, by index: the funds of each before it, and after.
-type Touched = BTreeMap<u32, [Funds; 2]>;
+/// The leaves that one section names, by index: each as it is before that section, and after.
+type Touched<F> = BTreeMap<u32, [Leaf<F>; 2]>;
 
-impl<F: PaymentField> State<F> {
+impl<R: Packable> State<R> {
     /// Packs a whole batch, and advances to its end. After an error the state is as it was.
-    pub fn pack(&mut self, payments: &[Payment<F>], packing: Packing) -> Result<Bytes, PackError> {
-        let mut packer = self.packer(packing.for_payments::<F>(payments.len()));
+    pub fn pack(&mut self, payments: &[R::Operation], packing: Packing) -> Result<Bytes, PackError> {
+        let mut packer = self.packer(packing.for_payments::<R>(payments.len()));
         packer.extend(payments)?;
         Ok(packer.finish())
     }
 
     /// Starts a batch whose payments are still to come.
-    pub fn packer(&mut self, packing: Packing) -> Packer<'_, F> {
-        let per_slice = packing.per_slice.unwrap_or_else(|| payments_in_rows::<F>(ROWS_LOG2_DEFAULT)).max(1);
+    pub fn packer(&mut self, packing: Packing) -> Packer<'_, R> {
+        let packing = Packing { blobs: packing.blobs || R::HAS_BRIDGE, ..packing };
+        let per_slice = packing.per_slice.unwrap_or_else(|| payments_in_rows::<R::Field>(ROWS_LOG2_DEFAULT)).max(1);
         Packer {
-            writer: Writer::new(self.chain_id.into(), packing.blobs, self.checkpoint()),
+            writer: Writer::new(self.domain, packing.blobs, self.checkpoint()),
             first: self.checkpoint(),
             blobs: packing.blobs.then(OpenBlobs::default),
             notes: packing
                 .cut
                 .filter(|cut| cut.is_possible())
-                .map(|cut| Notes::new(cut, self.chain_id.into(), |place| self.tree.node(place))),
-            undo: Some(Undo { payments_hash: self.payments_hash, funds: FxHashMap::default() }),
+                .map(|cut| Notes::new(cut, self.domain, |place| self.tree.node(place))),
+            bridge_list: Vec::new(),
+            undo: Some(self.clone()),
             state: self,
             unchecked: packing.unchecked,
             slots_max: packing.slots_max(),
@@ -139,46 +145,41 @@ impl<F: PaymentField> State<F> {
 /// batch.extend(packer.finish());
 /// # Ok::<(), tutti_payments::PackError>(())
 /// ```
-pub struct Packer<'a, F: PaymentField> {
+pub struct Packer<'a, R: Packable> {
     /// As the sections that are written leave it.
-    state: &'a mut State<F>,
+    state: &'a mut State<R>,
     unchecked: bool,
     slots_max: u32,
     per_slice: u32,
-    writer: Writer<F>,
-    first: Checkpoint<F>,
+    writer: Writer<R>,
+    first: Checkpoint<R::Field>,
     blobs: Option<OpenBlobs>,
-    notes: Option<Notes<F>>,
+    bridge_list: Vec<[Word; 2]>,
+    notes: Option<Notes<R>>,
     /// The payments that wait for their section to fill.
-    pending: Vec<Payment<F>>,
+    pending: Vec<R::Operation>,
     /// How many slots are written, and how many of them are padding.
     written: u32,
     padding: u32,
-    undo: Option<Undo<F>>,
+    /// The state before the batch, until the batch counts.
+    undo: Option<State<R>>,
 }
 
-/// What the batch has changed, as it was before.
-struct Undo<F> {
-    payments_hash: F,
-    funds: FxHashMap<u32, Funds>,
-}
-
-impl<F: PaymentField> Packer<'_, F> {
+impl<R: Packable> Packer<'_, R> {
     /// Checks a payment, and adds it. After an error the batch is as it was, and can go on.
-    pub fn push(&mut self, payment: Payment<F>) -> Result<(), PackError> {
+    pub fn push(&mut self, payment: R::Operation) -> Result<(), PackError> {
         self.extend(&[payment])
     }
 
     /// [`Packer::push`] for many payments, on all cores. After an error, none of them is in the batch.
-    pub fn extend(&mut self, payments: &[Payment<F>]) -> Result<(), PackError> {
+    pub fn extend(&mut self, payments: &[R::Operation]) -> Result<(), PackError> {
         if payments.len() > self.room() {
             let slots = u64::from(self.slots()) + payments.len() as u64;
             return Err(PackError::Full { slots, capacity: self.slots_max });
         }
-        if !self.unchecked {
-            self.check(payments)?;
-        }
-        self.extend_as_they_are(payments);
+        self.state.read_ahead(payments);
+        let payments = self.check(payments)?;
+        self.extend_as_they_are(&payments);
         Ok(())
     }
 
@@ -208,6 +209,11 @@ impl<F: PaymentField> Packer<'_, F> {
         self.slots_max.saturating_sub(self.slots()) as usize
     }
 
+    /// How many more operations that are not payments the bridge list has room for.
+    pub fn bridge_room(&self) -> usize {
+        (BRIDGE_RECORDS_MAX as usize).saturating_sub(self.bridge_list.len())
+    }
+
     /// The next bytes of the batch. There are none until another slice has filled.
     pub fn take(&mut self) -> Bytes {
         self.writer.take()
@@ -219,12 +225,13 @@ impl<F: PaymentField> Packer<'_, F> {
     }
 
     /// [`Packer::finish`], and the batch's blobs. Save those before you send the bytes.
-    pub fn seal(mut self) -> Sealed<F> {
+    pub fn seal(mut self) -> Sealed<R::Field> {
         self.write_beside(self.pending.len(), OpenBlobs::commit_all);
         let checkpoint = self.state.checkpoint();
         let payments_hashes = [self.first.payments_hash, checkpoint.payments_hash].map(to_word);
-        let blobs = self.blobs.take().map(|blobs| blobs.seal(payments_hashes));
-        let point = blobs.as_ref().map(|blobs| F::from_be_bytes_mod_order(&blobs.point()));
+        let bridge = R::HAS_BRIDGE.then(|| Bridge { root: to_word(checkpoint.root), list: self.bridge_list.clone() });
+        let blobs = self.blobs.take().map(|blobs| blobs.seal(payments_hashes, bridge));
+        let point = blobs.as_ref().map(|blobs| R::Field::from_be_bytes_mod_order(&blobs.point()));
         if let Some(notes) = &self.notes {
             self.writer.put_note(notes.cut(), notes.before_end(|place| self.state.tree.node(place)));
         }
@@ -234,34 +241,48 @@ impl<F: PaymentField> Packer<'_, F> {
         Sealed { bytes: self.writer.finish(point), checkpoint, blobs }
     }
 
-    /// Finds the first invalid payment.
-    fn check(&self, payments: &[Payment<F>]) -> Result<(), PackError> {
-        let mut funds = Overlay::new(self.state);
-        self.pending.iter().for_each(|payment| funds.apply(payment));
-        let unfunded = payments.iter().enumerate().find_map(|(index, payment)| {
-            let why = payment.check_funds(funds.get(payment.from), funds.get(payment.to)).err();
-            let why = why.or_else(|| self.notes.as_ref()?.cut().check([payment.from, payment.to]).err());
-            funds.apply(payment);
-            Some((index, why?))
-        });
-        let funded = &payments[..unfunded.map_or(payments.len(), |(index, _)| index)];
-        let signed = funded.iter().map(|payment| {
-            let key = self.state.accounts[payment.from as usize].key;
-            (Statement { key, message: payment.message(self.state.chain_id) }, payment.signature)
-        });
-        let verdicts = verify_all(&Vec::from_iter(signed));
-        let unsigned = verdicts.into_iter().enumerate().find_map(|(index, verdict)| Some((index, verdict.err()?)));
-        match unsigned.or(unfunded) {
-            Some((index, why)) => Err(PackError::Invalid { index: self.payments() + index, why }),
-            None => Ok(()),
+    /// Completes the payments, and finds the first that is invalid, unless the packer is unchecked.
+    fn check(&self, payments: &[R::Operation]) -> Result<Vec<R::Operation>, PackError> {
+        let mut overlay = Overlay::new(self.state);
+        self.pending.iter().for_each(|payment| overlay.apply(payment));
+        let (mut funded, mut unfunded) = (Vec::with_capacity(payments.len()), None);
+        for &payment in payments {
+            let payment = R::complete(payment, &overlay);
+            if !self.unchecked
+                && let Err(why) = self.check_funds(&payment, &overlay)
+            {
+                unfunded = Some((funded.len(), why));
+                break;
+            }
+            funded.push((payment, overlay.leaf(R::accounts(&payment)[0]).unwrap_or_default()));
+            overlay.apply(&payment);
         }
+        if !self.unchecked {
+            let verdicts = R::verify_all(self.state.domain, &funded);
+            let unsigned = verdicts.into_iter().enumerate().find_map(|(index, verdict)| Some((index, verdict.err()?)));
+            if let Some((index, why)) = unsigned.or(unfunded) {
+                return Err(PackError::Invalid { index: self.payments() + index, why });
+            }
+            if payments.iter().filter_map(R::bridge_words).count() > self.bridge_room() {
+                return Err(PackError::BridgeFull);
+            }
+        }
+        Ok(funded.into_iter().map(|(payment, _)| payment).collect())
+    }
+
+    /// Applies every rule but the signature's.
+    fn check_funds(&self, payment: &R::Operation, overlay: &Overlay<R>) -> Result<(), Invalid> {
+        overlay.check(payment)?;
+        self.notes.as_ref().map_or(Ok(()), |notes| notes.cut().check(R::accounts(payment)))?;
+        R::admit(payment, overlay)
     }
 
     /// Adds payments without checking anything, and writes each section that they fill.
-    pub(crate) fn extend_as_they_are(&mut self, payments: &[Payment<F>]) {
+    pub(crate) fn extend_as_they_are(&mut self, payments: &[R::Operation]) {
         self.pending.extend(payments);
+        self.bridge_list.extend(payments.iter().filter_map(R::bridge_words).map(|words| words.map(to_word)));
         if let Some(blobs) = &mut self.blobs {
-            blobs.records.extend(payments.iter().map(Payment::record));
+            blobs.records.extend(payments.iter().map(R::record));
         }
         let unfilled = if self.room() == 0 { 0 } else { self.slots() % self.per_section() };
         self.write_beside(self.pending.len().saturating_sub(unfilled as usize), OpenBlobs::commit_full);
@@ -297,9 +318,9 @@ impl<F: PaymentField> Packer<'_, F> {
         let runs: Vec<_> = [first].into_iter().chain(others.chunks(per_section)).collect();
 
         let state = &*self.state;
-        let mut funds = Overlay::new(state);
-        let touched: Vec<_> = runs.iter().map(|payments| funds.apply_all(payments)).collect();
-        let funds = Vec::from_iter(funds.into_changed());
+        let mut overlay = Overlay::new(state);
+        let touched: Vec<_> = runs.iter().map(|payments| apply_all(&mut overlay, payments)).collect();
+        let (tally, leaves) = overlay.into_changes();
 
         let cut = self.notes.as_ref().map(Notes::cut);
         let mut times = vec![0];
@@ -308,15 +329,15 @@ impl<F: PaymentField> Packer<'_, F> {
             rayon::join(|| state.history(&payments, &touched, &times, cut), || state.payments_hashes(&runs));
         let node = |place, time| history.node(place, time).unwrap_or_else(|| state.tree.node(place));
         let sections = runs.par_iter().zip(&touched).enumerate().map(|(k, (payments, touched))| {
-            let named = Section::<F>::named(payments);
-            let entry = |(&index, &[funds, _]): (&u32, &[Funds; 2])| {
-                let mut entry = state.entry(index, funds);
+            let named = Section::<R>::named(payments);
+            let entry = |(&index, &[leaf, _]): (&u32, &[Leaf<_>; 2])| {
+                let mut entry = Entry::from(leaf);
                 if !named[&index] {
                     entry.owner = Owner::KeyHash(history.key_hash(index, times[k + 1]).expect("the leaf is written"));
                 }
                 (index, entry)
             };
-            let multiproof = tree::multiproof::<F>(touched.keys().copied()).into_iter();
+            let multiproof = tree::multiproof::<R>(touched.keys().copied()).into_iter();
             let offset = if k == 0 { 0 } else { first.len() + (k - 1) * per_section };
             Section {
                 first: u64::from(self.written) + offset as u64,
@@ -338,93 +359,60 @@ impl<F: PaymentField> Packer<'_, F> {
         }
         self.written += count as u32;
 
-        self.state.tree.advance(&history);
-        self.state.payments_hash = payments_hashes[runs.len()];
-        for (index, funds) in funds {
-            let before = std::mem::replace(&mut self.state.accounts[index as usize].funds, funds);
-            if let Some(undo) = &mut self.undo {
-                undo.funds.entry(index).or_insert(before);
-            }
-        }
+        self.state.advance(&leaves, &history);
+        (self.state.tally, self.state.payments_hash) = (tally, payments_hashes[runs.len()]);
     }
 }
 
-impl<F: PaymentField> Drop for Packer<'_, F> {
+impl<R: Packable> Drop for Packer<'_, R> {
     fn drop(&mut self) {
-        if let Some(Undo { payments_hash, funds }) = self.undo.take() {
-            self.state.set_funds(funds.into_iter());
-            self.state.payments_hash = payments_hash;
+        if let Some(before) = self.undo.take() {
+            *self.state = before;
         }
     }
 }
 
-impl<F: PaymentField> State<F> {
+impl<R: Packable> State<R> {
     /// `times` has the time before each section, and after the last.
-    fn history(&self, payments: &[Payment<F>], touched: &[Touched], times: &[u32], cut: Option<Cut>) -> History<F> {
+    fn history(
+        &self,
+        payments: &[R::Operation],
+        touched: &[Touched<R::Field>],
+        times: &[u32],
+        cut: Option<Cut>,
+    ) -> History<R> {
         let before = |place| self.tree.node(place);
         let Some(cut) = cut else {
             let writes = times[1..].iter().zip(touched).flat_map(|(&time, touched)| {
-                touched.iter().map(move |(&index, &[_, funds])| Write { index, time, entry: self.entry(index, funds) })
+                touched.iter().map(move |(&index, &[_, leaf])| Write { index, time, entry: leaf.into() })
             });
             return History::new(writes.collect(), before);
         };
-        let named = touched.iter().flat_map(Touched::keys);
-        let mut leaves = named.map(|&index| (index, self.accounts[index as usize].leaf().into())).collect();
-        History::of_leaves(play::<F>(payments, 0, &mut leaves).1).up_to(cut.height.into(), before, |time| time).up_to(
+        let mut leaves =
+            touched.iter().flat_map(Touched::keys).map(|&index| (index, self.tree.leaf(index).into())).collect();
+        History::of_leaves(play::<R>(payments, 0, &mut leaves).1).up_to(cut.height.into(), before, |time| time).up_to(
             DEPTH,
             before,
             |time| times[times.partition_point(|&end| end < time)],
         )
     }
 
-    fn entry(&self, index: u32, funds: Funds) -> Entry<F> {
-        crate::Account { funds, ..self.accounts[index as usize] }.leaf().into()
-    }
-
     /// The payments hash before each section, and after the last.
-    fn payments_hashes(&self, runs: &[&[Payment<F>]]) -> Vec<F> {
+    fn payments_hashes(&self, runs: &[&[R::Operation]]) -> Vec<R::Field> {
         let mut hashes = vec![self.payments_hash];
         for (k, payments) in runs.iter().enumerate() {
-            hashes.push(payments.iter().fold(hashes[k], |so_far, payment| hash(so_far, payment.data())));
+            hashes.push(payments.iter().fold(hashes[k], |so_far, payment| R::hash(so_far, R::data(payment))));
         }
         hashes
     }
 }
 
-/// The accounts' funds as some payments would leave them.
-pub(crate) struct Overlay<'a, F> {
-    state: &'a State<F>,
-    changed: FxHashMap<u32, Funds>,
-}
-
-impl<'a, F: PaymentField> Overlay<'a, F> {
-    pub fn new(state: &'a State<F>) -> Self {
-        Overlay { state, changed: FxHashMap::default() }
-    }
-
-    /// `None` if there is no such account.
-    pub fn get(&self, index: u32) -> Option<Funds> {
-        self.changed.get(&index).copied().or_else(|| Some(self.state.accounts.get(index as usize)?.funds))
-    }
-
-    pub fn apply(&mut self, payment: &Payment<F>) {
-        let &Payment { from, to, amount, .. } = payment;
-        for (index, apply) in [(from, Funds::debit as fn(&mut Funds, u64)), (to, Funds::credit)] {
-            if let Some(mut funds) = self.get(index) {
-                apply(&mut funds, amount);
-                self.changed.insert(index, funds);
-            }
-        }
-    }
-
-    /// The accounts that the payments named, and their funds.
-    pub fn into_changed(self) -> FxHashMap<u32, Funds> {
-        self.changed
-    }
-
-    fn apply_all(&mut self, payments: &[Payment<F>]) -> Touched {
-        let before: Vec<_> = Section::<F>::named(payments).into_keys().map(|index| (index, self.get(index))).collect();
-        payments.iter().for_each(|payment| self.apply(payment));
-        before.into_iter().filter_map(|(index, before)| Some((index, [before?, self.get(index)?]))).collect()
-    }
+fn apply_all<R: Packable>(overlay: &mut Overlay<R>, payments: &[R::Operation]) -> Touched<R::Field> {
+    let named = payments.iter().flat_map(R::accounts);
+    let before = Vec::from_iter(named.filter_map(|account| Some((account, overlay.leaf(account)?))));
+    payments.iter().for_each(|payment| overlay.apply(payment));
+    before
+        .into_iter()
+        .filter_map(|(account, before)| Some((R::leaf_of(account), [before, overlay.leaf(account)?])))
+        .collect()
 }

@@ -46,11 +46,6 @@ impl<F: PaymentField> Payment<F> {
             Ok(())
         }
     }
-
-    /// Whether its sender has used its nonce. It can then be packed in no later batch.
-    pub(crate) fn is_spent(&self, funds: &[Funds]) -> bool {
-        funds.get(self.from as usize).is_some_and(|sender| self.nonce < sender.nonce)
-    }
 }
 
 /// `2^160·chain_id + 2^224`: added to a payment's data, it says which chain and what kind of message is signed.
@@ -120,6 +115,16 @@ pub struct Checkpoint<F> {
 pub enum Invalid {
     #[error("there is no account {index}")]
     NoAccount { index: u32 },
+    #[error("nobody has signed up as account {index}, so whoever does would get the amount")]
+    NoOwner { index: u32 },
+    #[error("it brings in {amount}, which would take the total of {total} to 2^58, as no contract allows")]
+    TotalTooLarge { amount: u64, total: u128 },
+    #[error("it is a request whose `to` is not its `from`, which no contract would settle")]
+    RequestForAnother,
+    #[error("it is a sign-up, and its key is not in a bridge list beside the blobs")]
+    KeyUnknown,
+    #[error("its record is of no kind")]
+    NoRecord,
     #[error("it names account {index}, and the keys were made with --accounts-max {accounts_max}")]
     BeyondTheKeys { index: u32, accounts_max: u32 },
     #[error("its nonce is {nonce}, and the sender's is {expected}")]

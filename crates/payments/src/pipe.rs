@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tutti_files::Ending;
 
-use crate::{Payment, PaymentField, json};
+use crate::{Packable, json};
 
 /// How many payments may have been read and not yet packed.
 const PAYMENTS_WAITING_MAX: usize = 4096;
@@ -18,18 +18,18 @@ const PAYMENTS_ENOUGH_MIN: usize = 128;
 const PAYMENTS_ENOUGH_MAX: usize = 1024;
 
 /// Payments that a thread of its own reads, so that packing never waits for a line while there is other work.
-pub(crate) struct Arrivals<F> {
-    payments: Receiver<serde_json::Result<Payment<F>>>,
+pub(crate) struct Arrivals<R: Packable> {
+    payments: Receiver<serde_json::Result<R::Operation>>,
     /// Rings whenever enough payments have come, and is closed at the pipe's end.
     bell: Receiver<()>,
 }
 
-impl<F: PaymentField> Arrivals<F> {
+impl<R: Packable> Arrivals<R> {
     pub fn new(pipe: Box<dyn Read + Send>, ending: Ending, mut room: usize) -> Self {
         let ((sender, payments), (ringer, bell)) = (sync_channel(PAYMENTS_WAITING_MAX), sync_channel(1));
         std::thread::spawn(move || {
             let mut count = 0;
-            let read = json::each_payment(pipe, ending, |payment| {
+            let read = json::each_payment::<R>(pipe, ending, |payment| {
                 let is_wanted = sender.send(Ok(payment)).is_ok();
                 count += 1;
                 if count == (room / 2).clamp(PAYMENTS_ENOUGH_MIN, PAYMENTS_ENOUGH_MAX) {
@@ -47,8 +47,8 @@ impl<F: PaymentField> Arrivals<F> {
 }
 
 /// Gives all the payments that have come, so that they are checked together.
-impl<F> Iterator for Arrivals<F> {
-    type Item = serde_json::Result<Vec<Payment<F>>>;
+impl<R: Packable> Iterator for Arrivals<R> {
+    type Item = serde_json::Result<Vec<R::Operation>>;
 
     fn next(&mut self) -> Option<Self::Item> {
         let first = self.payments.recv().ok()?;

@@ -35,9 +35,14 @@ impl<F> Payment<F> {
 impl<F: Default> Payment<F> {
     /// The payment that has this record, but with no nonce and no signature.
     pub(crate) fn of_record(record: u128) -> Self {
-        let [from, to] = [record, record >> TO_SHIFT].map(|bits| (bits % (1 << DEPTH)) as u32);
+        let [from, to] = accounts_of(record);
         Payment { from, to, amount: (record >> AMOUNT_SHIFT) as u64, ..Payment::default() }
     }
+}
+
+/// The sender and the receiver in a record of either circuit.
+pub(crate) fn accounts_of(record: u128) -> [u32; 2] {
+    [record, record >> TO_SHIFT].map(|bits| (bits % (1 << DEPTH)) as u32)
 }
 
 pub(crate) fn record(from: u32, to: u32, amount: u64) -> u128 {

@@ -1,35 +1,71 @@
-//! What the operator keeps between batches, and its file.
-//!
-//! ```text
-//! "tutti/s1"   the curve's name, padded with zeros to 16 bytes   chain id: u64   accounts: u32   the payments hash
-//! (key's x   key's y   nonce: u32   balance: u64)*   the tree's nodes in use, from the leaves up   BLAKE3 of all that
-//! ```
-//!
-//! The nodes are stored because hashing them again would take longer than packing a batch.
+//! What the operator keeps between batches.
+
+mod flat;
+mod store;
+mod tiles;
+
+use std::fmt;
+use std::path::Path;
 
 use bytes::BufMut;
 use rayon::prelude::*;
-use tutti_circuit::batch::{Reader, WORD_BYTES, to_word};
-use tutti_kernels::advise_huge_pages;
+use tutti_circuit::batch::{Reader, to_word};
 
-use crate::field::{from_words, hash_all};
-use crate::tree::{ROOT, Tree};
-use crate::{Account, Checkpoint, DEPTH, Funds, PackError, PaymentField};
+use self::store::Opened;
+pub(crate) use self::tiles::Tree;
+use crate::files::read;
+use crate::rules::{Leaf, Rules, leaf_word};
+use crate::tree::{History, ROOT, Write};
+use crate::{
+    Account, Checkpoint, CheckpointWords, DEPTH, FileError, Funds, PackError, Packable, PaymentField, Snapshot, UndoLog,
+};
 
-/// What a state's file starts with.
-pub const STATE_MAGIC: &[u8; 8] = b"tutti/s1";
 const NAME_BYTES: usize = 16;
-const ACCOUNT_BYTES: usize = 2 * WORD_BYTES + 12;
-/// So many records are converted together, and stay in the cache meanwhile.
-const RECORDS_AT_ONCE: usize = 1024;
 
-/// The accounts, their tree, and the hash of the payments so far.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct State<F> {
-    pub(crate) chain_id: u64,
-    pub(crate) accounts: Vec<Account<F>>,
-    pub(crate) tree: Tree<F>,
-    pub(crate) payments_hash: F,
+/// The accounts, their tree, and the hash of the payments so far. A clone costs next to nothing.
+///
+/// `R` is the field for the circuit `payments`, and [`RollupRules`](crate::RollupRules) for `rollup`.
+pub struct State<R: Rules> {
+    /// What signatures must name. For `payments` that is the chain id.
+    pub(crate) domain: u128,
+    pub(crate) tally: Tally,
+    pub(crate) tree: Tree<R>,
+    pub(crate) payments_hash: R::Field,
+}
+
+/// What a state counts beside its tree. In `payments`, no batch changes this.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Tally {
+    /// No account from this index on has a key.
+    pub accounts: u32,
+    /// In `rollup`, the sum of the balances.
+    pub total: u128,
+    /// In `rollup`, how many of the contract's requests have been served, which is the number of the next.
+    pub requests: u64,
+}
+
+impl Tally {
+    pub(crate) fn put(self, bytes: &mut Vec<u8>) {
+        bytes.put_u32(self.accounts);
+        bytes.put_u128(self.total);
+        bytes.put_u64(self.requests);
+    }
+
+    pub(crate) fn read(reader: &mut Reader) -> Option<Self> {
+        let (accounts, total) = (reader.u32().ok()?, u128::from_be_bytes(*reader.array().ok()?));
+        Some(Tally { accounts, total, requests: reader.u64().ok()? })
+    }
+}
+
+impl Funds {
+    pub(crate) fn put(self, bytes: &mut Vec<u8>) {
+        bytes.put_u32(self.nonce);
+        bytes.put_u64(self.balance);
+    }
+
+    pub(crate) fn read(reader: &mut Reader) -> Option<Self> {
+        Some(Funds { nonce: reader.u32().ok()?, balance: reader.u64().ok()? })
+    }
 }
 
 impl<F: PaymentField> State<F> {
@@ -38,120 +74,217 @@ impl<F: PaymentField> State<F> {
         if accounts.len() > 1 << DEPTH {
             return Err(PackError::TooManyAccounts { count: accounts.len() });
         }
-        let key_hashes = hash_all(accounts.par_iter().map(|account| account.key.into()));
-        let leaves = hash_all(key_hashes.into_par_iter().zip(accounts.par_iter().map(|account| account.funds.word())));
-        Ok(State { chain_id, accounts, tree: Tree::new(leaves), payments_hash: F::ZERO })
+        Ok(Self::of_leaves(accounts.into_par_iter().map(|account| account.leaf()).collect(), chain_id.into()))
     }
 
-    /// The accounts, by index.
-    pub fn accounts(&self) -> &[Account<F>] {
-        &self.accounts
+    /// A copy of the accounts, by index.
+    pub fn accounts(&self) -> Vec<Account<F>> {
+        let leaves = (0..self.tally.accounts).into_par_iter().map(|index| self.tree.leaf(index));
+        leaves.map(|Leaf { keys, funds: [funds, _] }| Account { key: keys, funds }).collect()
     }
 
     /// The chain that signatures must name.
     pub fn chain_id(&self) -> u64 {
-        self.chain_id
+        self.domain as u64
+    }
+}
+
+impl<R: Packable> State<R> {
+    /// A state before any batch, whose tree starts with these leaves.
+    ///
+    /// # Panics
+    /// If they do not fit in the tree.
+    pub fn of_leaves(leaves: Vec<Leaf<R::Field>>, domain: u128) -> Self {
+        assert!(leaves.len() <= 1 << (DEPTH - R::LEAF_HEIGHT), "the leaves must fit in the tree");
+        let hash_all = |(left, right): (Vec<_>, Vec<_>)| R::hash_columns(&left, &right);
+        let key_hashes = hash_all(leaves.par_iter().map(|leaf| leaf.keys.into()).unzip());
+        let mut levels =
+            vec![hash_all((key_hashes, leaves.par_iter().map(|leaf| leaf_word::<R::Field>(leaf.funds)).collect()))];
+        for (level, height) in (R::LEAF_HEIGHT..DEPTH).enumerate() {
+            let children = |pair: &[_]| (pair[0], pair.get(1).copied().unwrap_or(R::empty(height)));
+            levels.push(hash_all(levels[level].par_chunks(2).map(children).unzip()));
+        }
+        let node = |(height, index): (usize, u32)| {
+            Some(levels[height - R::LEAF_HEIGHT].get(index as usize).copied().unwrap_or(R::empty(height)))
+        };
+        let tree = Tree::of_nodes(node, |index| Some(leaves.get(index as usize).copied().unwrap_or_default()));
+        let (tally, tree) = (R::tally(&leaves), tree.expect("no node is missing"));
+        State { domain, tally, tree, payments_hash: R::Field::default() }
     }
 
+    /// What signatures must name: the chain id in `payments`, and the contract's domain in `rollup`.
+    pub fn domain(&self) -> u128 {
+        self.domain
+    }
+
+    /// The same state, for signatures that name another domain.
+    pub fn with_domain(self, domain: u128) -> Self {
+        State { domain, ..self }
+    }
+
+    /// What the state counts.
+    pub fn tally(&self) -> Tally {
+        self.tally
+    }
+
+    /// An account's nonce and balance, if there is such an account.
+    pub fn funds(&self, account: u32) -> Option<Funds> {
+        Some(self.leaf_of(account)?.funds[side::<R>(account)])
+    }
+
+    /// The leaf that has an account, if there is such an account. In `rollup`, there is one at every index of the tree.
+    pub fn leaf_of(&self, account: u32) -> Option<Leaf<R::Field>> {
+        self.has(account).then(|| self.tree.leaf(account >> R::LEAF_HEIGHT))
+    }
+
+    pub(crate) fn has(&self, account: u32) -> bool {
+        account < if R::HAS_BRIDGE { 1 << DEPTH } else { self.tally.accounts }
+    }
+
+    /// Reads the accounts that some operations name, on all threads.
+    pub(crate) fn read_ahead(&self, operations: &[R::Operation]) {
+        self.tree.read_ahead(operations.iter().flat_map(R::accounts).map(|account| account >> R::LEAF_HEIGHT));
+    }
+
+    /// Sets leaves that are distinct and in order, and hashes their paths again.
+    pub(crate) fn set_leaves(&mut self, leaves: &[(u32, Leaf<R::Field>)]) {
+        let writes = leaves.iter().map(|&(index, leaf)| Write { index, time: 0, entry: leaf.into() }).collect();
+        let history = History::<R>::new(writes, |place| self.tree.node(place));
+        self.advance(leaves, &history);
+    }
+
+    /// Moves on to the end of a history that started from this tree. `leaves` are those that it wrote, in order.
+    pub(crate) fn advance(&mut self, leaves: &[(u32, Leaf<R::Field>)], history: &History<R>) {
+        self.tree.write(leaves, |place| history.node(place, u32::MAX).expect("the history has each path"));
+    }
+
+    /// Reads a state's file, and checks all of it. The state then does not depend on the file.
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let mut state = Self::open(path)?;
+        state.tree.read_all().map(|()| state)
+    }
+
+    /// A state that reads from its file only what it needs. Trust nothing that came of it until [`State::check`] passes.
+    pub(crate) fn open(path: &Path) -> Result<Self, FileError> {
+        let expect = |found: StateKind| match StateKind::of::<R>() {
+            expected if found == expected => Ok(()),
+            expected => Err(FileError::OtherKind {
+                path: path.into(),
+                found: found.to_string(),
+                expected: expected.to_string(),
+            }),
+        };
+        if let Some(kind) = flat::kind(path)? {
+            return expect(kind)
+                .and_then(|()| flat::decode(&read(path)?).ok_or_else(|| FileError::Damaged(path.into())));
+        }
+        let opened = Opened::new(path)?;
+        expect(opened.kind).and_then(|()| opened.into_state())
+    }
+
+    /// Takes the file at `path` to this state, once its undo log holds the way back to `before`. It writes only what
+    /// differs. After a crash the file holds the old state or the new one, whole. If anything else may change that file,
+    /// hold its [`StateFile`](crate::StateFile) from before the load.
+    pub fn save(&self, path: &Path, before: &Snapshot) -> Result<(), FileError> {
+        UndoLog::of_rules::<R>(path).record(before, self)?;
+        self.write(path)
+    }
+
+    /// [`State::save`], with no record.
+    pub(crate) fn write(&self, path: &Path) -> Result<(), FileError> {
+        if !path.is_file() || flat::kind(path)?.is_some() {
+            return self.write_afresh(path);
+        }
+        let head = |state: &Self| (state.domain, state.tally, state.checkpoint());
+        if head(&Self::open(path)?) == head(self) { self.check() } else { store::update(path, self) }
+    }
+
+    /// Writes a new file in the place of whatever is at `path`.
+    pub(crate) fn write_afresh(&self, path: &Path) -> Result<(), FileError> {
+        store::create(path, self)
+    }
+}
+
+impl<R: Rules> State<R> {
     /// Where the next batch starts.
-    pub fn checkpoint(&self) -> Checkpoint<F> {
+    pub fn checkpoint(&self) -> Checkpoint<R::Field> {
         Checkpoint { root: self.tree.node(ROOT), payments_hash: self.payments_hash }
     }
 
-    /// The state's file.
-    pub fn to_bytes(&self) -> Vec<u8> {
-        let mut bytes = large_vec(2048 + self.accounts.len() * (ACCOUNT_BYTES + 2 * WORD_BYTES));
-        bytes.extend(Self::prefix());
-        bytes.put_u64(self.chain_id);
-        bytes.put_u32(self.accounts.len() as u32);
-        bytes.extend(to_word(self.payments_hash));
-        put_records(&mut bytes, &self.accounts, ACCOUNT_BYTES, |mut record, account| {
-            record.put_slice(account.key.map(to_word).as_flattened());
-            record.put_u32(account.funds.nonce);
-            record.put_u64(account.funds.balance);
-        });
-        for level in &self.tree.levels {
-            put_records(&mut bytes, level, WORD_BYTES, |record, &node| record.copy_from_slice(&to_word(node)));
-        }
-        bytes.extend(*blake3::hash(&bytes).as_bytes());
-        bytes
+    /// The same, as a receipt's public inputs have it.
+    pub fn checkpoint_words(&self) -> CheckpointWords {
+        [self.tree.node(ROOT), self.payments_hash].map(to_word)
     }
 
-    /// The inverse of [`State::to_bytes`]. `None` if the bytes are damaged, or are not a state over this field.
-    pub fn from_bytes(bytes: &[u8]) -> Option<Self> {
-        let (bytes, digest) = bytes.split_last_chunk()?;
-        let mut reader =
-            Reader::new(bytes.strip_prefix(&Self::prefix()[..]).filter(|_| blake3::hash(bytes) == *digest)?);
-        let (chain_id, count, payments_hash) = (reader.u64().ok()?, reader.u32().ok()? as usize, reader.scalar().ok()?);
-        let accounts = read_records(&mut reader, count, read_accounts)?;
-        let read_nodes = |words: &[_], nodes: &mut [F]| from_words(words.iter(), nodes);
-        let levels = (0..=DEPTH).map(|height| read_records(&mut reader, count.div_ceil(1 << height), read_nodes));
-        let tree = Tree { levels: levels.collect::<Option<_>>()? };
-        (reader.rest().is_empty() && count <= 1 << DEPTH).then_some(State { chain_id, accounts, tree, payments_hash })
+    /// Reads the whole of an [opened](State::open) state, keeps none of it, and fails if a part could not be read.
+    pub(crate) fn check_all(&self) -> Result<(), FileError> {
+        self.tree.check_all()
     }
 
-    /// How the file of a state over this field starts.
-    pub(crate) fn prefix() -> Vec<u8> {
-        let mut prefix = [STATE_MAGIC, F::NAME.as_bytes()].concat();
-        prefix.resize(STATE_MAGIC.len() + NAME_BYTES, 0);
-        prefix
+    /// Fails if a part of an [opened](State::open) state could not be read.
+    pub(crate) fn check(&self) -> Result<(), FileError> {
+        self.tree.check()
     }
 }
 
-fn put_records<T: Sync>(bytes: &mut Vec<u8>, items: &[T], record_bytes: usize, put: impl Fn(&mut [u8], &T) + Sync) {
-    let start = bytes.len();
-    bytes.resize(start + items.len() * record_bytes, 0);
-    bytes[start..].par_chunks_mut(record_bytes).zip(items).for_each(|(record, item)| put(record, item));
+/// Which of its leaf's accounts this is.
+pub(crate) fn side<R: Rules>(account: u32) -> usize {
+    account as usize % (1 << R::LEAF_HEIGHT)
 }
 
-fn read_records<T: Clone + Default + Send, const N: usize>(
-    reader: &mut Reader,
-    count: usize,
-    read: impl Fn(&[[u8; N]], &mut [T]) -> Option<()> + Send + Sync,
-) -> Option<Vec<T>> {
-    let records = reader.bytes(count * N).ok()?.as_chunks().0.par_chunks(RECORDS_AT_ONCE);
-    let mut items = large_vec(count);
-    items.par_extend(rayon::iter::repeat_n(T::default(), count));
-    records.zip(items.par_chunks_mut(RECORDS_AT_ONCE)).try_for_each(|(records, items)| read(records, items))?;
-    Some(items)
-}
-
-fn read_accounts<F: PaymentField>(records: &[[u8; ACCOUNT_BYTES]], accounts: &mut [Account<F>]) -> Option<()> {
-    let mut keys = vec![[F::ZERO; 2]; records.len()];
-    from_words(records.iter().flat_map(|record| record.as_chunks().0), keys.as_flattened_mut())?;
-    for ((account, record), key) in accounts.iter_mut().zip(records).zip(keys) {
-        let mut funds = Reader::new(&record[2 * WORD_BYTES..]);
-        *account = Account { key, funds: Funds { nonce: funds.u32().ok()?, balance: funds.u64().ok()? } };
+impl<R: Rules> Clone for State<R> {
+    fn clone(&self) -> Self {
+        State { tree: self.tree.clone(), ..*self }
     }
-    Some(())
 }
 
-/// An empty vector with room for this many items, in huge pages. A state's small pages cost more to touch than to fill.
-pub(crate) fn large_vec<T>(capacity: usize) -> Vec<T> {
-    let mut vector = Vec::with_capacity(capacity);
-    advise_huge_pages(&mut vector);
-    vector
-}
-
-#[cfg(test)]
-mod tests {
-    use ark_bn254::Fr;
-    use ark_ff::{BigInteger, PrimeField};
-
-    use super::*;
-
-    #[test]
-    fn a_key_or_a_node_outside_the_field_is_refused_whatever_the_digest() {
-        let account = |k: u32| Account { key: [Fr::from(k), -Fr::from(k)], funds: Funds { nonce: k, balance: 9 } };
-        let state = State::genesis((0..=RECORDS_AT_ONCE as u32).map(account).collect(), 7).unwrap();
-        let good = state.to_bytes();
-        assert!(State::from_bytes(&good) == Some(state));
-        let (first_key, end) = (State::<Fr>::prefix().len() + 12 + WORD_BYTES, good.len() - blake3::OUT_LEN);
-        for at in [first_key, end - WORD_BYTES] {
-            let mut bytes = good[..end].to_vec();
-            bytes[at..][..WORD_BYTES].copy_from_slice(&Fr::MODULUS.to_bytes_be());
-            bytes.extend(*blake3::hash(&bytes).as_bytes());
-            assert!(State::<Fr>::from_bytes(&bytes).is_none());
-        }
+impl<R: Rules> PartialEq for State<R> {
+    fn eq(&self, other: &Self) -> bool {
+        (self.domain, self.tally, self.payments_hash) == (other.domain, other.tally, other.payments_hash)
+            && self.tree == other.tree
     }
+}
+
+impl<R: Rules> Eq for State<R> {}
+
+impl<R: Rules> fmt::Debug for State<R> {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let State { domain, tally, .. } = self;
+        let mut f = f.debug_struct("State");
+        f.field("domain", domain).field("tally", tally).field("checkpoint", &self.checkpoint()).finish_non_exhaustive()
+    }
+}
+
+/// The names of a state's circuit and of its curve.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) struct StateKind([[u8; NAME_BYTES]; 2]);
+
+impl StateKind {
+    pub fn of<R: Rules>() -> Self {
+        StateKind([R::KIND, <R::Field as PaymentField>::NAME].map(padded))
+    }
+
+    /// It reads only the file's head.
+    pub fn of_file(path: &Path) -> Result<Self, FileError> {
+        flat::kind(path)?.map_or_else(|| Ok(Opened::new(path)?.kind), Ok)
+    }
+
+    fn to_bytes(self) -> Vec<u8> {
+        self.0.concat()
+    }
+
+    fn from_bytes(bytes: &[u8; 2 * NAME_BYTES]) -> Option<Self> {
+        Some(StateKind(bytes.as_chunks().0.try_into().ok()?))
+    }
+}
+
+impl fmt::Display for StateKind {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let [circuit, curve] = self.0.map(|name| String::from_utf8_lossy(&name).replace('\0', ""));
+        write!(f, "`{circuit}` on {curve}")
+    }
+}
+
+fn padded(name: &str) -> [u8; NAME_BYTES] {
+    std::array::from_fn(|k| name.as_bytes().get(k).copied().unwrap_or(0))
 }

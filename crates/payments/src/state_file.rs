@@ -9,7 +9,7 @@ use crate::FileError;
 
 /// The right to change a state and its undo log, until this is dropped. The state need not exist yet.
 ///
-/// The lock is on `STATE.lock`, since the state itself is replaced whenever it changes.
+/// The lock is on `STATE.lock`, since the state's own file may be replaced.
 pub struct StateFile {
     path: PathBuf,
     lock: File,

@@ -11,12 +11,12 @@ use rayon::prelude::*;
 use tutti_circuit::batch::to_word;
 
 use crate::field::Exponent;
-use crate::pack::Overlay;
-use crate::signature::{Statement, derive_exponent, multiples_of_base_in_lanes, sign_all};
-use crate::{Account, DEPTH, Funds, Packer, Packing, Payment, PaymentField, Payments, Point, Sealed, Signature, State};
+use crate::overlay::Overlay;
+use crate::signature::{derive_exponent, multiples_of_base_in_lanes};
+use crate::{
+    Cut, DEPTH, Design, Packable, Packer, Packing, Payment, PaymentField, Payments, Point, Sealed, Signature, State,
+};
 
-const BALANCE_AT_GENESIS: u64 = 1 << 48;
-const AMOUNT_MAX: u64 = 1 << 32;
 /// This share of senders and of receivers are busy accounts. The others are any account, with equal odds.
 const BUSY_SHARE: f64 = 0.25;
 /// The `k`th busy account is about `k` times less busy than the first.
@@ -42,31 +42,44 @@ pub enum Flaw {
     Nonce,
     /// It sends more than the sender has.
     Overdraft,
-    /// Its receiver does not exist.
+    /// Its receiver does not exist. In `rollup`, where every account does, its sender has no key.
     NoAccount,
 }
 
-impl<F: PaymentField> State<F> {
+impl<R: Packable> State<R> {
     /// A genesis of rich accounts, for [`generate`]. There is at least one, and at most a full tree.
     pub fn for_tests(accounts: u32, chain_id: u64) -> Self {
-        const KEYS_AT_ONCE: u32 = 1024;
-        let count = accounts.clamp(1, 1 << DEPTH);
-        let keys = (0..count.div_ceil(KEYS_AT_ONCE))
-            .into_par_iter()
-            .flat_map_iter(|run| test_keys(run * KEYS_AT_ONCE..count.min((run + 1) * KEYS_AT_ONCE)));
-        let accounts = keys.map(|key| Account { key, funds: Funds { nonce: 0, balance: BALANCE_AT_GENESIS } });
-        State::genesis(accounts.collect(), chain_id).expect("the accounts fit in the tree")
+        State::of_leaves(R::test_leaves(accounts.clamp(1, 1 << DEPTH)), chain_id.into())
+    }
+
+    /// The payments that [`generate`] would pack. In `rollup`, a few are operations of the other kinds.
+    pub fn make_up_payments(&self, seed: u64, count: u32, flaw: Option<(u32, Flaw)>) -> Vec<R::Operation> {
+        self.make_up(seed, count, None, flaw)
+    }
+
+    fn make_up(&self, seed: u64, count: u32, cut: Option<Cut>, flaw: Option<(u32, Flaw)>) -> Vec<R::Operation> {
+        let material = [&seed.to_be_bytes()[..], &to_word(self.payments_hash)].concat();
+        let mut rng = ChaCha8Rng::from_seed(blake3::derive_key("tutti/v1/payments/traffic", &material));
+        R::make_up(Overlay::new(self), &mut rng, count, cut.map_or(1 << DEPTH, Cut::accounts_max), flaw)
+    }
+}
+
+impl<R: Design> Payments<R> {
+    /// How to pack for this circuit.
+    pub fn packing(&self) -> Packing {
+        let (per_slice, capacity) = (Some(self.per_slice()), Some(self.capacity()));
+        Packing { unchecked: false, per_slice, capacity, blobs: self.has_blobs(), cut: self.cut() }
     }
 }
 
 /// The next batch from a state that [`State::for_tests`] began: fresh signatures, and a few accounts far busier than
 /// the rest. The state advances to the batch's end, unless the batch has a flaw.
-pub fn generate<F: PaymentField>(state: &mut State<F>, circuit: &Payments<F>, traffic: Traffic) -> Bytes {
+pub fn generate<R: Design>(state: &mut State<R>, circuit: &Payments<R>, traffic: Traffic) -> Bytes {
     generate_sealed(state, circuit, traffic).bytes
 }
 
 /// [`generate`], and the batch's blobs if the circuit has them.
-pub fn generate_sealed<F: PaymentField>(state: &mut State<F>, circuit: &Payments<F>, traffic: Traffic) -> Sealed<F> {
+pub fn generate_sealed<R: Design>(state: &mut State<R>, circuit: &Payments<R>, traffic: Traffic) -> Sealed<R::Field> {
     let (payments, mut packer) = start(state, circuit, traffic, None);
     packer.extend_as_they_are(&payments);
     packer.seal()
@@ -81,9 +94,9 @@ pub struct Filled {
 
 /// [`generate`] for a batch that fills over `fill_time`. `share_by` says what share of its payments
 /// have come by each time. The clock is made up, so this does not wait.
-pub fn generate_over_time<F: PaymentField>(
-    state: &mut State<F>,
-    circuit: &Payments<F>,
+pub fn generate_over_time<R: Design>(
+    state: &mut State<R>,
+    circuit: &Payments<R>,
     traffic: Traffic,
     fill_time: Duration,
     share_by: impl Fn(Duration) -> f64,
@@ -106,52 +119,19 @@ pub fn generate_over_time<F: PaymentField>(
     Filled { parts }
 }
 
-fn start<'a, F: PaymentField>(
-    state: &'a mut State<F>,
-    circuit: &Payments<F>,
+fn start<'a, R: Design>(
+    state: &'a mut State<R>,
+    circuit: &Payments<R>,
     traffic: Traffic,
     capacity: Option<u32>,
-) -> (Vec<Payment<F>>, Packer<'a, F>) {
+) -> (Vec<R::Operation>, Packer<'a, R>) {
     let count = traffic.payments.unwrap_or(circuit.capacity());
     let flaw = traffic.flaw.filter(|&(index, _)| index < count);
-    let payments = state.make_up_payments(traffic.seed, count, flaw);
-    let (per_slice, blobs) = (Some(circuit.per_slice()), circuit.has_blobs());
-    (payments, state.packer(Packing { unchecked: flaw.is_some(), per_slice, capacity, blobs, cut: circuit.cut() }))
+    let payments = state.make_up(traffic.seed, count, circuit.cut(), flaw);
+    (payments, state.packer(Packing { unchecked: flaw.is_some(), capacity, ..circuit.packing() }))
 }
 
-impl<F: PaymentField> State<F> {
-    /// The payments that [`generate`] would pack.
-    pub fn make_up_payments(&self, seed: u64, count: u32, flaw: Option<(u32, Flaw)>) -> Vec<Payment<F>> {
-        let material = [&seed.to_be_bytes()[..], &to_word(self.payments_hash)].concat();
-        let mut rng = ChaCha8Rng::from_seed(blake3::derive_key("tutti/v1/payments/traffic", &material));
-        let mut funds = Overlay::new(self);
-        let draft = |index| {
-            let [from, to] = [(); 2].map(|()| pick_account(&mut rng, self.accounts.len() as u32));
-            let Funds { nonce, balance } = funds.get(from).expect("the sender was picked among the accounts");
-            let amount = rng.random_range(0..=balance.min(AMOUNT_MAX));
-            let mut payment = Payment { from, to, amount, nonce, ..Payment::default() };
-            let mut chain_id = self.chain_id;
-            match flaw.filter(|&(at, _)| at == index).map(|(_, flaw)| flaw) {
-                None => {}
-                Some(Flaw::Signature) => chain_id ^= 1,
-                Some(Flaw::Nonce) => payment.nonce += 1,
-                Some(Flaw::Overdraft) => payment.amount = balance + 1,
-                Some(Flaw::NoAccount) => payment.to = self.accounts.len() as u32,
-            }
-            funds.apply(&payment);
-            (payment, chain_id)
-        };
-        let drafts: Vec<_> = (0..count).map(draft).collect();
-        let statement = |&(draft, chain_id): &(Payment<F>, _)| {
-            let key = self.accounts[draft.from as usize].key;
-            (Statement { key, message: draft.message(chain_id) }, test_secret::<F>(draft.from))
-        };
-        let signatures = sign_all(&drafts.par_iter().map(statement).collect::<Vec<_>>());
-        drafts.into_iter().zip(signatures).map(|((draft, _), signature)| Payment { signature, ..draft }).collect()
-    }
-}
-
-fn pick_account(rng: &mut impl Rng, accounts: u32) -> u32 {
+pub(crate) fn pick_account(rng: &mut impl Rng, accounts: u32) -> u32 {
     if !rng.random_bool(BUSY_SHARE) {
         return rng.random_range(0..accounts);
     }
@@ -171,4 +151,11 @@ pub(crate) fn test_secret<F: PaymentField>(account: u32) -> Exponent<F> {
 
 pub(crate) fn test_keys<F: PaymentField>(accounts: Range<u32>) -> Vec<Point<F>> {
     multiples_of_base_in_lanes(&accounts.map(test_secret::<F>).collect::<Vec<_>>())
+}
+
+/// The keys of the first `count` accounts.
+pub(crate) fn many_test_keys<F: PaymentField>(count: u32) -> impl ParallelIterator<Item = Point<F>> {
+    const KEYS_AT_ONCE: u32 = 1024;
+    let runs = (0..count.div_ceil(KEYS_AT_ONCE)).into_par_iter();
+    runs.flat_map_iter(move |run| test_keys(run * KEYS_AT_ONCE..count.min((run + 1) * KEYS_AT_ONCE)))
 }

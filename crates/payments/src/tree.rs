@@ -1,8 +1,5 @@
-//! The Merkle tree of accounts, and its history over a run of writes.
+//! The places in the Merkle tree of accounts, and its history over a run of writes.
 
-use rayon::prelude::*;
-
-use crate::field::hash_all;
 use crate::rules::leaf_word;
 use crate::{DEPTH, Funds, Leaf, PaymentField, Rules};
 
@@ -11,39 +8,6 @@ pub(crate) type Place = (usize, u32);
 
 /// The root's place.
 pub(crate) const ROOT: Place = (DEPTH, 0);
-
-/// A tree whose leaves fill it from the left. The other leaves are zero.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct Tree<F> {
-    /// By height, the nodes that have a leaf in use below them.
-    pub levels: Vec<Vec<F>>,
-}
-
-impl<F: PaymentField> Tree<F> {
-    pub fn new(leaves: Vec<F>) -> Self {
-        let mut levels = vec![leaves];
-        for (height, &empty) in F::constants().empty[..DEPTH].iter().enumerate() {
-            let children = levels[height].par_chunks(2).map(|pair| (pair[0], pair.get(1).copied().unwrap_or(empty)));
-            levels.push(hash_all(children));
-        }
-        Tree { levels }
-    }
-
-    pub fn node(&self, (height, index): Place) -> F {
-        self.levels[height].get(index as usize).copied().unwrap_or_else(|| F::constants().empty[height])
-    }
-
-    /// Moves on to the end of a history that started from this tree.
-    pub fn advance(&mut self, history: &History<F>) {
-        for (level, writes) in self.levels.iter_mut().zip(&history.levels) {
-            writes
-                .moments
-                .iter()
-                .zip(&writes.values)
-                .for_each(|(moment, &value)| level[moment.index() as usize] = value);
-        }
-    }
-}
 
 /// A leaf, as far as it is known.
 #[derive(Clone, Copy, Debug)]

@@ -1,29 +1,31 @@
 //! The undo log: what each batch changed, so that a state can return to any checkpoint that it has been at.
 //!
-//! It is the folder `STATE.undo`, with a file for each batch that had payments, named by the payments hash after it.
+//! It is the folder `STATE.undo`, with a [record](record) for each batch that had payments. A record has the *name* of
+//! the checkpoint after its batch. In `payments` that is the payments hash. In `rollup`, where that hash leaves out the
+//! keys of sign-ups, it is BLAKE3 of the root and the payments hash.
 //!
-//! ```text
-//! checkpoint before   checkpoint after   (account: u32   (nonce: u32   balance: u64) before and after)*   BLAKE3 of all that
-//! ```
-//!
-//! If the batch's payments came from a pipe, they lie beside its record, in `NAME.START.json`. `START` is the payments hash
+//! If the batch's payments came from a pipe, they lie beside its record, in `NAME.START.json`. `START` names the checkpoint
 //! before the batch: after a rewind, the same payments may be cut into other batches, with the same end. The record then has
 //! the latest start, and an empty file `NAME.START.cut` notes each earlier one.
 //!
 //! Rewinding deletes no record, and a record can be applied in either direction. So a rewind can itself be undone.
 
+mod record;
+
+use std::any::Any;
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::fs::{self, File};
 use std::io::{ErrorKind, Read};
 use std::path::{Path, PathBuf};
 
-use bytes::BufMut;
-use tutti_circuit::batch::{Reader, Word, to_word};
+use ark_ff::PrimeField;
+use tutti_circuit::batch::Word;
 use tutti_files::{Draft, follow_links};
 
-use crate::files::{create_folder, read, read_payments, replace};
-use crate::tree::{History, Write};
-use crate::{FileError, Funds, Payment, PaymentField, Rewound, State};
+use self::record::{Record, Side};
+use crate::files::{create_folder, read, read_operations, replace};
+use crate::overlay::Overlay;
+use crate::{FileError, Packable, Rewound, State};
 
 /// The file in the log's folder that has the first state, until the state has a file of its own.
 const GENESIS: &str = "genesis";
@@ -48,10 +50,17 @@ pub enum Target {
     Oldest,
 }
 
-/// As much of a state as it takes to work out, later, what a batch has changed.
+/// A state as it was, to work out later what a batch has changed.
 pub struct Snapshot {
     checkpoint: CheckpointWords,
-    funds: Vec<Funds>,
+    state: Box<dyn Any + Send + Sync>,
+}
+
+impl<R: Packable> State<R> {
+    /// Take one before packing, for [`State::save`].
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot { checkpoint: self.checkpoint_words(), state: Box::new(self.clone()) }
+    }
 }
 
 /// The way from one checkpoint to another: back to the last that they have in common, and forward from there.
@@ -64,12 +73,18 @@ pub(crate) struct Route {
 /// The undo log of one state's file.
 pub struct UndoLog {
     folder: PathBuf,
+    has_bridge: bool,
 }
 
 impl UndoLog {
-    /// The log that lies beside `state`. It need not exist.
+    /// The log that lies beside a state of `payments`. It need not exist.
     pub fn of(state: &Path) -> Self {
-        UndoLog { folder: follow_links(state).with_added_extension("undo") }
+        UndoLog { folder: follow_links(state).with_added_extension("undo"), has_bridge: false }
+    }
+
+    /// The same for a state of either circuit.
+    pub fn of_rules<R: Packable>(state: &Path) -> Self {
+        UndoLog { has_bridge: R::HAS_BRIDGE, ..Self::of(state) }
     }
 
     /// Deletes the records of the batches up to the one that ended at `proven`, but for the last `keep` of them.
@@ -81,7 +96,7 @@ impl UndoLog {
         let unwanted = lineage[..lineage.len() - 1].get(self.reach(&lineage, &cuts, keep)?..).unwrap_or_default();
         // Oldest first, so that whatever a crash leaves is found the next time.
         for &end in unwanted.iter().rev() {
-            let cuts = cuts.iter().filter(|(_, [of, _])| *of == end[1]).map(|(path, _)| path.clone());
+            let cuts = cuts.iter().filter(|(_, [of, _])| *of == self.name(end)).map(|(path, _)| path.clone());
             for path in self.kept_payments(end)?.into_iter().chain(cuts).chain([self.path(end)]) {
                 fs::remove_file(&path).map_err(|error| FileError::Write { path, error })?;
             }
@@ -96,13 +111,13 @@ impl UndoLog {
         cuts: &BTreeMap<PathBuf, [Word; 2]>,
         count: usize,
     ) -> Result<usize, FileError> {
-        let places: HashMap<_, _> = lineage.iter().enumerate().map(|(place, &[_, hash])| (hash, place)).collect();
-        let (mut pending, mut seen, mut reach) = (VecDeque::from([(lineage[0][1], 0)]), HashSet::new(), 0);
+        let places: HashMap<_, _> = lineage.iter().enumerate().map(|(place, &at)| (self.name(at), place)).collect();
+        let (mut pending, mut seen, mut reach) = (VecDeque::from([(self.name(lineage[0]), 0)]), HashSet::new(), 0);
         while let Some((end, batches)) = pending.pop_front() {
             reach = places.get(&end).map_or(reach, |&place| reach.max(place));
             // A checkpoint that is off the lineage needs the way back to it too.
             if seen.insert(end) && (batches < count || !places.contains_key(&end)) {
-                let recorded = checkpoints_in(self.folder.join(hex::encode(end)))?.map(|[[_, start], _]| start);
+                let recorded = checkpoints_in(self.folder.join(hex::encode(end)))?.map(|[start, _]| self.name(start));
                 let earlier = cuts.values().filter(|[of, _]| *of == end).map(|&[_, start]| start);
                 pending.extend(recorded.into_iter().chain(earlier).map(|start| (start, batches + 1)));
             }
@@ -112,7 +127,7 @@ impl UndoLog {
 
     /// Deletes each file of an abandoned batch whose payments were all spent by the oldest checkpoint that `state` can
     /// go back to. A file that cannot be read stays.
-    pub(crate) fn delete_spent_payments<F: PaymentField>(&self, state: &State<F>) -> Result<(), FileError> {
+    pub(crate) fn delete_spent_payments<R: Packable>(&self, state: &State<R>) -> Result<(), FileError> {
         let lineage = self.lineage(state.checkpoint_words())?;
         let in_use: HashSet<_> = lineage.windows(2).map(|batch| self.payments_path(batch[1], batch[0])).collect();
         let mut abandoned = Vec::from_iter(self.all_kept_payments()?.into_keys());
@@ -120,15 +135,14 @@ impl UndoLog {
         if abandoned.is_empty() {
             return Ok(());
         }
-        let mut oldest = state.snapshot().funds;
-        for &end in &lineage[..lineage.len() - 1] {
-            for Change { account, before, .. } in self.changes(end)? {
-                *oldest.get_mut(account as usize).ok_or_else(|| FileError::DamagedUndo(self.path(end)))? = before;
-            }
-        }
+        let mut oldest = Overlay::new(state);
+        lineage[..lineage.len() - 1].iter().try_for_each(|&end| self.apply(end, Side::Before, &mut oldest))?;
+        let is_spent = |operation: &R::Operation| {
+            R::nonce(operation).zip(oldest.funds(R::accounts(operation)[0])).is_some_and(|(its, now)| its < now.nonce)
+        };
         for path in abandoned {
-            if read_payments::<F>(&path).is_ok_and(|payments| payments.iter().all(|payment| payment.is_spent(&oldest)))
-            {
+            if read_operations::<R>(&path).is_ok_and(|operations| operations.iter().all(is_spent)) {
+                state.check()?;
                 fs::remove_file(&path).map_err(|error| FileError::Write { path, error })?;
             }
         }
@@ -146,34 +160,17 @@ impl UndoLog {
     }
 
     /// Durably records how `state` differs from `before`.
-    pub fn record<F: PaymentField>(&self, before: &Snapshot, state: &State<F>) -> Result<(), FileError> {
-        self.record_among(0..state.accounts.len() as u32, before, state)
-    }
-
-    /// The same, if no accounts but these can differ. They are in order.
-    pub(crate) fn record_among<F: PaymentField>(
-        &self,
-        accounts: impl IntoIterator<Item = u32>,
-        before: &Snapshot,
-        state: &State<F>,
-    ) -> Result<(), FileError> {
-        let after = state.checkpoint_words();
+    ///
+    /// # Panics
+    /// If the snapshot or the log is of another circuit or curve.
+    pub fn record<R: Packable>(&self, before: &Snapshot, state: &State<R>) -> Result<(), FileError> {
+        let old = before.state.downcast_ref().filter(|_| self.has_bridge == R::HAS_BRIDGE);
+        let (old, after) = (old.expect("the snapshot and the log are of the state's kind"), state.checkpoint_words());
         if after == before.checkpoint {
-            return Ok(());
+            return state.check();
         }
-        let mut bytes = [before.checkpoint, after].as_flattened().as_flattened().to_vec();
-        for index in accounts {
-            if let Some((&old, account)) = before.funds.get(index as usize).zip(state.accounts.get(index as usize))
-                && old != account.funds
-            {
-                bytes.put_u32(index);
-                for funds in [old, account.funds] {
-                    bytes.put_u32(funds.nonce);
-                    bytes.put_u64(funds.balance);
-                }
-            }
-        }
-        bytes.extend(*blake3::hash(&bytes).as_bytes());
+        let bytes = record::encode(old, state);
+        old.check().and(state.check())?;
         create_folder(&self.folder)?;
         self.note_earlier_cut([before.checkpoint, after])?;
         replace(&self.path(after), &bytes)
@@ -182,10 +179,10 @@ impl UndoLog {
     /// Call this before a batch's record takes the place of any with the same end.
     fn note_earlier_cut(&self, [before, after]: [CheckpointWords; 2]) -> Result<(), FileError> {
         // A record that cannot be read is mended by the new one.
-        if let Ok(Some([_, earlier])) = self.checkpoint_before(after)
-            && earlier != before[1]
+        if let Ok(Some(earlier)) = self.checkpoint_before(after)
+            && earlier != before
         {
-            replace(&self.path(after).with_added_extension(format!("{}.{CUT}", hex::encode(earlier))), &[])?;
+            replace(&self.path(after).with_added_extension(format!("{}.{CUT}", hex::encode(self.name(earlier)))), &[])?;
         }
         Ok(())
     }
@@ -195,9 +192,9 @@ impl UndoLog {
         Some(self.folder.join(GENESIS)).filter(|path| path.exists())
     }
 
-    pub(crate) fn keep_genesis(&self, state: &[u8]) -> Result<(), FileError> {
+    pub(crate) fn keep_genesis<R: Packable>(&self, state: &State<R>) -> Result<(), FileError> {
         create_folder(&self.folder)?;
-        replace(&self.folder.join(GENESIS), state)
+        state.write_afresh(&self.folder.join(GENESIS))
     }
 
     /// Call this once the state has a file. If it fails, that costs only the space.
@@ -206,15 +203,15 @@ impl UndoLog {
     }
 
     /// Writes payments to a draft as they come, if any do. The caller must hold the state's file.
-    pub(crate) fn draft_payments<F: PaymentField>(
+    pub(crate) fn draft_payments<R: Packable>(
         &self,
-        groups: impl IntoIterator<Item = Vec<Payment<F>>>,
+        groups: impl IntoIterator<Item = Vec<R::Operation>>,
     ) -> Result<Option<Draft>, FileError> {
         let (path, mut groups) = (self.folder.join(DRAFT), groups.into_iter().peekable());
         let draft = groups.peek().is_some().then(|| {
             let mut draft = Draft::create(&path)?;
             for payments in groups {
-                draft.append(String::from_iter(payments.iter().map(Payment::to_json_line)).as_bytes())?;
+                draft.append(String::from_iter(payments.iter().map(R::to_json_line)).as_bytes())?;
             }
             Ok(draft)
         });
@@ -234,7 +231,7 @@ impl UndoLog {
     }
 
     /// Takes `state` to `target`.
-    pub(crate) fn rewind<F: PaymentField>(&self, state: &mut State<F>, target: Target) -> Result<Rewound, FileError> {
+    pub(crate) fn rewind<R: Packable>(&self, state: &mut State<R>, target: Target) -> Result<Rewound, FileError> {
         let here = self.lineage(state.checkpoint_words())?;
         let batches = here.len() - 1;
         let target = match target {
@@ -244,13 +241,13 @@ impl UndoLog {
             Target::Oldest => return Err(FileError::GenesisPruned),
         };
         let Route { back, forward } = self.route(here[0], target)?;
-        for &end in &back {
-            state.set_funds(self.changes(end)?.iter().map(|change| (change.account, change.before)));
-        }
-        for end in forward {
-            state.set_funds(self.changes(end)?.iter().map(|change| (change.account, change.after)));
-        }
-        state.payments_hash = F::from_be_bytes_mod_order(&target[1]);
+        let mut overlay = Overlay::new(state);
+        back.iter().try_for_each(|&end| self.apply(end, Side::Before, &mut overlay))?;
+        forward.iter().try_for_each(|&end| self.apply(end, Side::After, &mut overlay))?;
+        let (tally, leaves) = overlay.into_changes();
+        state.set_leaves(&leaves);
+        (state.tally, state.payments_hash) = (tally, R::Field::from_be_bytes_mod_order(&target[1]));
+        state.check()?;
         // The root was hashed afresh, so this checks every balance.
         if state.checkpoint_words() != target {
             return Err(FileError::DamagedUndo(self.folder.clone()));
@@ -270,7 +267,7 @@ impl UndoLog {
         let mut batches = BTreeMap::new();
         for path in self.files()? {
             if path.file_name().and_then(|name| hash_in(name.to_str()?)).is_some() {
-                batches.extend(checkpoints_in(path)?.map(|[[_, start], [_, end]]| ([end, start], None)));
+                batches.extend(checkpoints_in(path)?.map(|[start, end]| ([end, start].map(|at| self.name(at)), None)));
             }
         }
         batches.extend(self.all_kept_payments()?.into_iter().map(|(path, hashes)| (hashes, Some(path))));
@@ -278,7 +275,7 @@ impl UndoLog {
             by_start.entry(start).or_default().push((path, end));
         }
         let mut take = |start: Word| by_start.remove(&start).unwrap_or_default();
-        let (mut pending, mut files) = (Vec::from_iter(starts.flat_map(|[_, start]| take(start))), Vec::new());
+        let (mut pending, mut files) = (Vec::from_iter(starts.flat_map(|start| take(self.name(start)))), Vec::new());
         while let Some((path, end)) = pending.pop() {
             files.extend(path);
             pending.extend(take(end));
@@ -316,29 +313,34 @@ impl UndoLog {
         Ok(checkpoints_in(self.path(end))?.and_then(|[before, after]| (after == end).then_some(before)))
     }
 
-    fn changes(&self, end: CheckpointWords) -> Result<Vec<Change>, FileError> {
+    /// Sets what the batch that ends at `end` changed, as it was before that batch or after it.
+    fn apply<R: Packable>(&self, end: CheckpointWords, side: Side, state: &mut Overlay<R>) -> Result<(), FileError> {
         let path = self.path(end);
-        decode_changes(&read(&path)?).ok_or(FileError::DamagedUndo(path))
+        Record::decode(&read(&path)?).and_then(|record| record.apply(side, state)).ok_or(FileError::DamagedUndo(path))
     }
 
-    fn path(&self, [_, payments_hash]: CheckpointWords) -> PathBuf {
-        self.folder.join(hex::encode(payments_hash))
+    fn name(&self, checkpoint: CheckpointWords) -> Word {
+        if self.has_bridge { blake3::hash(checkpoint.as_flattened()).into() } else { checkpoint[1] }
+    }
+
+    fn path(&self, end: CheckpointWords) -> PathBuf {
+        self.folder.join(hex::encode(self.name(end)))
     }
 
     fn payments_path(&self, start: CheckpointWords, end: CheckpointWords) -> PathBuf {
-        self.path(end).with_added_extension(payments_suffix(start))
+        self.path(end).with_added_extension(format!("{}.json", hex::encode(self.name(start))))
     }
 
     fn kept_payments(&self, end: CheckpointWords) -> Result<Option<PathBuf>, FileError> {
         Ok(self.checkpoint_before(end)?.map(|start| self.payments_path(start, end)).filter(|path| path.exists()))
     }
 
-    /// Every file of kept payments, whether or not a record leads to it, with the payments hashes at its end and its start.
+    /// Every file of kept payments, whether or not a record leads to it, with the names of its end and its start.
     fn all_kept_payments(&self) -> Result<BTreeMap<PathBuf, [Word; 2]>, FileError> {
         self.files_ending("json")
     }
 
-    /// Each file `END.START.EXTENSION`, with those two hashes.
+    /// Each file `END.START.EXTENSION`, with those two names.
     fn files_ending(&self, extension: &str) -> Result<BTreeMap<PathBuf, [Word; 2]>, FileError> {
         let with_hashes = |path: PathBuf| {
             let [end, start, last] = Vec::from_iter(path.file_name()?.to_str()?.split('.'))[..] else { return None };
@@ -356,7 +358,7 @@ impl UndoLog {
 
     /// Gives `work` a log of its own, whose records join this one only if it succeeds. The caller must hold the state's file.
     pub(crate) fn all_or_none(&self, work: impl FnOnce(&UndoLog) -> Result<(), FileError>) -> Result<(), FileError> {
-        let trial = UndoLog { folder: self.folder.join(TRIAL) };
+        let trial = UndoLog { folder: self.folder.join(TRIAL), ..*self };
         let clear = || match fs::remove_dir_all(&trial.folder) {
             Err(error) if error.kind() != ErrorKind::NotFound => {
                 Err(FileError::Write { path: trial.folder.clone(), error })
@@ -387,54 +389,4 @@ fn checkpoints_in(path: PathBuf) -> Result<Option<[CheckpointWords; 2]>, FileErr
 
 fn hash_in(name: &str) -> Option<Word> {
     hex::decode(name).ok()?.try_into().ok()
-}
-
-/// How the name of a file of kept payments ends, if its batch starts here.
-fn payments_suffix([_, start]: CheckpointWords) -> String {
-    format!("{}.json", hex::encode(start))
-}
-
-/// What a batch did to one account.
-struct Change {
-    account: u32,
-    before: Funds,
-    after: Funds,
-}
-
-fn decode_changes(record: &[u8]) -> Option<Vec<Change>> {
-    let (record, digest) = record.split_last_chunk()?;
-    let changes = record.get(2 * size_of::<CheckpointWords>()..).filter(|_| blake3::hash(record) == *digest)?;
-    let funds = |reader: &mut Reader| Some(Funds { nonce: reader.u32().ok()?, balance: reader.u64().ok()? });
-    let mut reader = Reader::new(changes);
-    let mut changes = Vec::new();
-    while !reader.rest().is_empty() {
-        changes.push(Change { account: reader.u32().ok()?, before: funds(&mut reader)?, after: funds(&mut reader)? });
-    }
-    Some(changes)
-}
-
-impl<F: PaymentField> State<F> {
-    /// Take one before packing, for [`State::save`].
-    pub fn snapshot(&self) -> Snapshot {
-        let funds = self.accounts.iter().map(|account| account.funds).collect();
-        Snapshot { checkpoint: self.checkpoint_words(), funds }
-    }
-
-    /// Where the next batch starts, as a receipt's public inputs have it.
-    pub fn checkpoint_words(&self) -> CheckpointWords {
-        let checkpoint = self.checkpoint();
-        [checkpoint.root, checkpoint.payments_hash].map(to_word)
-    }
-
-    /// Sets the funds of distinct accounts, and hashes their paths again. It skips accounts that do not exist.
-    pub(crate) fn set_funds(&mut self, funds: impl Iterator<Item = (u32, Funds)>) {
-        let count = self.accounts.len();
-        let writes = funds.filter(|&(index, _)| (index as usize) < count);
-        let writes = writes.map(|(index, funds)| {
-            self.accounts[index as usize].funds = funds;
-            Write { index, time: 1, entry: self.accounts[index as usize].leaf().into() }
-        });
-        let history = History::new(writes.collect(), |place| self.tree.node(place));
-        self.tree.advance(&history);
-    }
 }

@@ -38,7 +38,7 @@ fn batches_follow_on<F: PaymentField>() {
         assert_eq!(check(&circuit, &split), Ok(()));
     }
     // The tree that was kept up to date is the tree of the accounts.
-    assert_eq!(State::genesis(state.accounts().to_vec(), 0).unwrap().checkpoint().root, state.checkpoint().root);
+    assert_eq!(State::genesis(state.accounts(), 0).unwrap().checkpoint().root, state.checkpoint().root);
 }
 
 #[test]
@@ -242,12 +242,9 @@ fn the_gates_and_the_formats_are_pinned() {
     let batch = generate(&mut state, &circuit, Traffic::default());
     let (contents, checksum) = batch.split_at(batch.len() - 32);
     assert_eq!((&contents[..8], checksum), (&b"tutti/b2"[..], &blake3::hash(contents).as_bytes()[..]));
-    let digests = [
-        &[4, 2].map(|slices| digest(&self::circuit::<Fr>(slices)).unwrap()).concat()[..],
-        &without_checksum(&batch),
-        &state.to_bytes(),
-    ];
-    assert_eq!(digests.map(|bytes| blake3::hash(bytes).to_hex()[..8].to_owned()), ["eecacdf5", "0dff2835", "7e0ea6da"]);
+    let digests =
+        [&[4, 2].map(|slices| digest(&self::circuit::<Fr>(slices)).unwrap()).concat()[..], &without_checksum(&batch)];
+    assert_eq!(digests.map(|bytes| blake3::hash(bytes).to_hex()[..8].to_owned()), ["eecacdf5", "0dff2835"]);
     // A coordinator sends these to workers, which may be of a neighbouring release.
     assert_eq!(&blake3::hash(&circuit.split(&batch).unwrap().inputs.concat()).to_hex()[..8], "7d30ca0d");
 }
@@ -284,21 +281,6 @@ fn mutated_inputs_never_panic() {
         let _ = circuit.witness(slice, &damage.done_to(&inputs[slice as usize]));
     });
     assert!(circuit.witness(1, &inputs[0]).is_err());
-}
-
-#[test]
-fn a_state_survives_its_file_and_damage_is_noticed() {
-    let mut state = genesis::<Fr>(37);
-    generate(&mut state, &circuit(4), Traffic::default());
-    let bytes = state.to_bytes();
-    assert_eq!(State::from_bytes(&bytes), Some(state));
-    assert_eq!(State::<ark_bls12_381::Fr>::from_bytes(&bytes), None);
-    proptest!(ProptestConfig::with_cases(2000), |(damage in damage())| {
-        prop_assert_eq!(State::<Fr>::from_bytes(&damage.done_to(&bytes)), None);
-        // With the checksum mended, the decoder itself must stand up to it.
-        let forged = damage.done_to(&bytes[..bytes.len() - 32]);
-        let _ = State::<Fr>::from_bytes(&[&forged[..], blake3::hash(&forged).as_bytes()].concat());
-    });
 }
 
 /// The checker compares the values of variables. The key holds only the permutation, so this walks the permutation.

@@ -5,5 +5,7 @@ mod binding;
 mod blobs;
 mod determinism;
 mod files;
+mod operations;
 mod pinned;
+mod state;
 mod streams;

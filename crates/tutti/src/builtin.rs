@@ -10,17 +10,15 @@ use serde::Deserialize;
 use tutti_circom::{Circom, Files};
 use tutti_circuit::random::{self, Random};
 use tutti_circuit::{Circuit, Recipe};
-use tutti_payments::{self as payments, Blobs, PaymentField, Payments, Sealed, State, StateFile, UndoLog};
+use tutti_payments::{self as payments, PaymentField, Payments};
 
 #[cfg(feature = "circom")]
 use crate::circom;
 use crate::circuits::BUILT_IN;
 use crate::shape::{self, Cut};
+use crate::traffic::Generator;
 use crate::{Catalog, Circuits, CurveName, Filled, Filling, Keep, Request, Traffic};
 
-/// Made-up traffic has this many accounts for each payment in a batch: a million for 40,000.
-const ACCOUNTS_PER_PAYMENT: u32 = 25;
-const ACCOUNTS_MIN: u32 = 1000;
 const SLICES_MAX: u32 = 1 << 20;
 const WITHOUT_CIRCOM: &str = "this program was built without the feature `circom`; build it with that feature";
 
@@ -58,10 +56,7 @@ impl<F: PaymentField> Known<F> {
 
     fn generate(self, state: &Path, traffic: Traffic, keep: &mut Keep) -> Result<Bytes> {
         match self {
-            Known::Payments(circuit) => {
-                let keep = |sealed: &Sealed<F>| keep(&sealed.bytes, sealed.blobs.as_ref());
-                Ok(next_payments(&circuit, state, traffic, payments::generate_sealed, keep)?.bytes)
-            }
+            Known::Payments(circuit) => Generator { circuit: &circuit, state, traffic }.generate(keep),
             Known::Random(circuit) => {
                 let batch = circuit.generate(traffic.only_seed()?);
                 keep(&batch, None).map(|()| batch)
@@ -73,14 +68,7 @@ impl<F: PaymentField> Known<F> {
 
     fn generate_over_time(self, state: &Path, traffic: Traffic, filling: &Filling) -> Result<Filled> {
         match self {
-            Known::Payments(circuit) => {
-                let generate = |state: &mut State<F>, circuit: &Payments<F>, traffic| {
-                    payments::generate_over_time(state, circuit, traffic, filling.fill_time, |now| {
-                        filling.share_by(now)
-                    })
-                };
-                next_payments(&circuit, state, traffic, generate, |_| Ok(()))
-            }
+            Known::Payments(circuit) => Generator { circuit: &circuit, state, traffic }.generate_over_time(filling),
             other => Ok(filling.spread(&other.generate(state, traffic, &mut |_, _| Ok(()))?)),
         }
     }
@@ -270,52 +258,6 @@ pub(crate) fn payments_cuts<F: PaymentField>(
     };
     let payment_rows_log2 = Payments::<F>::payment_rows(params.chain_id).ilog2();
     (payment_rows_log2..=*shape::ROWS_LOG2.end()).filter_map(cut).collect()
-}
-
-fn next_payments<F: PaymentField, T>(
-    circuit: &Payments<F>,
-    state_file: &Path,
-    traffic: Traffic,
-    generate: impl FnOnce(&mut State<F>, &Payments<F>, payments::Traffic) -> T,
-    keep: impl FnOnce(&T) -> Result<()>,
-) -> Result<T> {
-    let Traffic { seed, accounts, fill, flaw } = traffic;
-    let (capacity, count) = (circuit.capacity(), fill.unwrap_or(circuit.capacity()));
-    ensure!(count <= capacity, "a batch holds at most {capacity} payments; lower --fill");
-    ensure!(flaw.is_none_or(|(index, _)| index < count), "--flaw must name one of the {count} payments, from 0");
-    if circuit.has_blobs() {
-        Blobs::prepare();
-    }
-    let accounts_max = circuit.cut().map_or(1 << payments::DEPTH, payments::Cut::accounts_max);
-    let accounts_default = capacity.saturating_mul(ACCOUNTS_PER_PAYMENT).max(ACCOUNTS_MIN).min(accounts_max);
-    ensure!(
-        accounts.is_none_or(|accounts| accounts <= accounts_max),
-        "the keys have room for {accounts_max} accounts; lower --accounts"
-    );
-    let _lock = StateFile::lock(state_file)?;
-    let mut state = if state_file.exists() {
-        State::load(state_file)?
-    } else {
-        State::for_tests(accounts.unwrap_or(accounts_default), circuit.chain_id())
-    };
-    let held = state.accounts().len();
-    ensure!(
-        accounts.is_none_or(|accounts| accounts as usize == held),
-        "the batches so far have {held} accounts; drop --accounts, or delete {} to start again",
-        state_file.display()
-    );
-    ensure!(
-        held <= accounts_max as usize,
-        "the batches so far have {held} accounts, and the keys have room for {accounts_max}; delete {} to start again",
-        state_file.display()
-    );
-    let before = state.snapshot();
-    let batch = generate(&mut state, circuit, payments::Traffic { seed, payments: Some(count), flaw });
-    // The record goes first, so that the state can be taken to the end of any batch that was kept.
-    UndoLog::of(state_file).record(&before, &state)?;
-    keep(&batch)?;
-    state.save(state_file, &state.snapshot())?;
-    Ok(batch)
 }
 
 #[cfg(test)]

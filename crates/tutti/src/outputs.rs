@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use tutti_files::{Error, Output, check_apart, folder_of};
-use tutti_payments::{BLOB_BYTES, BLOBS_MAX, decode_blobs};
+use tutti_payments::{BLOB_BYTES, BLOBS_MAX, Bridge, RollupRules, decode_blobs, decode_records};
 
 use crate::receipt::Receipt;
 
@@ -24,6 +24,7 @@ pub enum Kind<'a> {
     Batch(&'a [u8]),
     Blobs,
     Openings,
+    BridgeList,
     Verifier,
     Settlement,
     #[cfg_attr(not(feature = "circom"), allow(dead_code, reason = "only `prove` writes one"))]
@@ -53,11 +54,16 @@ pub fn check(outputs: &[(Output, Kind)], kept: &[PathBuf]) -> Result<()> {
     Ok(())
 }
 
-/// A batch's file, and those of its blobs and their openings if it has any. A stream has none beside it.
-pub fn of_batch<'a>(batch: &Output, kind: Kind<'a>, has_blobs: bool) -> Vec<(Output, Kind<'a>)> {
-    let beside = [("blobs", Kind::Blobs), ("blobs.json", Kind::Openings)]
-        .map(|(ending, kind)| (Output::new(&batch.name().with_added_extension(ending)), kind));
-    [(batch.clone(), kind)].into_iter().chain(beside.into_iter().filter(|_| has_blobs && !batch.is_stream())).collect()
+/// A batch's file, and those of its blobs, their openings and its bridge list if it has any. A stream has none beside it.
+pub fn of_batch<'a>(batch: &Output, kind: Kind<'a>, has_blobs: bool, has_bridge: bool) -> Vec<(Output, Kind<'a>)> {
+    let beside = [
+        ("blobs", Kind::Blobs, has_blobs),
+        ("blobs.json", Kind::Openings, has_blobs),
+        ("bridge", Kind::BridgeList, has_bridge),
+    ];
+    let beside = beside.into_iter().filter(|&(.., has)| has && !batch.is_stream());
+    let beside = beside.map(|(ending, kind, _)| (Output::new(&batch.name().with_added_extension(ending)), kind));
+    [(batch.clone(), kind)].into_iter().chain(beside).collect()
 }
 
 impl Kind<'_> {
@@ -66,6 +72,7 @@ impl Kind<'_> {
             Kind::Batch(_) => "a batch",
             Kind::Blobs => "a batch's blobs",
             Kind::Openings => "the openings of blobs",
+            Kind::BridgeList => "a bridge list",
             Kind::Verifier => "a verifier as it was exported",
             Kind::Settlement => "a settlement contract as this release exports it",
             Kind::Receipt => "a receipt",
@@ -79,7 +86,8 @@ impl Kind<'_> {
             Kind::Batch(like) => [BATCH_MAGIC, like.get(..BATCH_MAGIC.len()).unwrap_or(BATCH_MAGIC)]
                 .iter()
                 .any(|start| head.starts_with(start)),
-            Kind::Blobs => decode_blobs(head).is_ok(),
+            Kind::Blobs => decode_blobs(head).is_ok() || decode_records::<RollupRules>(head).is_ok(),
+            Kind::BridgeList => Bridge::decode_list(head).is_some(),
             Kind::Openings => serde_json::from_slice::<serde_json::Value>(head)
                 .is_ok_and(|json| json["point"].is_string() && json["blobs"].is_array()),
             Kind::Verifier => str::from_utf8(head).ok().and_then(tutti_solidity::keys_of).is_some(),
@@ -113,7 +121,9 @@ fn is_stored(path: &Path, kind: Kind) -> bool {
             let is_among_bodies = folder_of(path).ancestors().take(2).any(|folder| folder.ends_with("bodies"));
             is_among_bodies && (has_digest || name.starts_with("body."))
         }
-        Kind::Blobs => has_digest && folder_of(path).extension().is_some_and(|extension| extension == "blobs"),
+        Kind::Blobs | Kind::BridgeList => {
+            has_digest && folder_of(path).extension().is_some_and(|extension| extension == "blobs")
+        }
         _ => false,
     }
 }

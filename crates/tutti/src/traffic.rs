@@ -1,7 +1,16 @@
-//! The flags that say which batch to make up.
+//! The flags that say which batch to make up, and the state that made-up payments follow on from.
+
+use std::path::Path;
 
 use anyhow::{Result, bail, ensure};
-use tutti_payments::Flaw;
+use bytes::Bytes;
+use tutti_payments::{self as payments, Blobs, Cut, Design, Filled, Flaw, Payments, Sealed, State, StateFile};
+
+use crate::{Filling, Keep};
+
+/// Made-up traffic has this many accounts for each payment in a batch: a million for 40,000.
+const ACCOUNTS_PER_PAYMENT: u32 = 25;
+const ACCOUNTS_MIN: u32 = 1000;
 
 /// Which batch to make up. With only a seed, it is full and valid.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::Args)]
@@ -29,8 +38,70 @@ impl Traffic {
 
     /// The seed, for a circuit that can honour no other flag.
     pub fn only_seed(self) -> Result<u64> {
-        ensure!(self == Traffic::full(self.seed), "--accounts, --fill and --flaw are only for the circuit `payments`");
+        ensure!(
+            self == Traffic::full(self.seed),
+            "--accounts, --fill and --flaw are only for the circuit `payments` or `rollup`"
+        );
         Ok(self.seed)
+    }
+}
+
+/// Makes up the batches of `payments` or of `rollup`, each of which follows on from the state in a file.
+pub(crate) struct Generator<'a, R: Design> {
+    pub circuit: &'a Payments<R>,
+    pub state: &'a Path,
+    pub traffic: Traffic,
+}
+
+impl<R: Design> Generator<'_, R> {
+    pub fn generate(&self, keep: &mut Keep) -> Result<Bytes> {
+        let keep = |sealed: &Sealed<R::Field>| keep(&sealed.bytes, sealed.blobs.as_ref());
+        Ok(self.next(payments::generate_sealed, keep)?.bytes)
+    }
+
+    pub fn generate_over_time(&self, filling: &Filling) -> Result<Filled> {
+        let generate = |state: &mut State<R>, circuit: &Payments<R>, traffic| {
+            payments::generate_over_time(state, circuit, traffic, filling.fill_time, |now| filling.share_by(now))
+        };
+        self.next(generate, |_| Ok(()))
+    }
+
+    fn next<T>(
+        &self,
+        generate: impl FnOnce(&mut State<R>, &Payments<R>, payments::Traffic) -> T,
+        keep: impl FnOnce(&T) -> Result<()>,
+    ) -> Result<T> {
+        let &Generator { circuit, state: path, traffic: Traffic { seed, accounts, fill, flaw } } = self;
+        let capacity = circuit.capacity();
+        let count = fill.unwrap_or(capacity);
+        ensure!(count <= capacity, "a batch holds at most {capacity} payments; lower --fill");
+        ensure!(flaw.is_none_or(|(index, _)| index < count), "--flaw must name one of the {count} payments, from 0");
+        if circuit.has_blobs() {
+            Blobs::prepare();
+        }
+        let accounts_max = circuit.cut().map_or(1 << payments::DEPTH, Cut::accounts_max);
+        let accounts_default = capacity.saturating_mul(ACCOUNTS_PER_PAYMENT).max(ACCOUNTS_MIN).min(accounts_max);
+        ensure!(
+            accounts.is_none_or(|accounts| accounts <= accounts_max),
+            "the keys have room for {accounts_max} accounts; lower --accounts"
+        );
+        let first = || State::for_tests(accounts.unwrap_or(accounts_default), circuit.chain_id());
+        let make = |state: &mut State<R>| {
+            let held = state.tally().accounts;
+            // Sign-ups add to the accounts.
+            ensure!(
+                accounts.is_none_or(|accounts| accounts == held || (R::HAS_BRIDGE && accounts < held)),
+                "the batches so far have {held} accounts; drop --accounts, or delete {} to start again",
+                path.display()
+            );
+            ensure!(
+                held <= accounts_max,
+                "the batches so far have {held} accounts, and the keys have room for {accounts_max}; delete {} to start again",
+                path.display()
+            );
+            Ok(generate(state, circuit, payments::Traffic { seed, payments: Some(count), flaw }))
+        };
+        StateFile::lock(path)?.advance(first, make, keep)
     }
 }
 

@@ -9,13 +9,12 @@ use ark_poly::{EvaluationDomain, Radix2EvaluationDomain};
 use rayon::prelude::*;
 use tutti_circuit::batch::{WORD_BYTES, from_word, to_word};
 
-use crate::record::{AMOUNT_SHIFT, BLOBS_MAX, RECORD_BITS, RECORD_MARK, RECORDS_PER_BLOB, words};
+use crate::Packable;
+use crate::record::{BLOBS_MAX, RECORD_BITS, RECORDS_PER_BLOB, words};
 
 /// A blob's length.
 pub const BLOB_BYTES: usize = BLOB_WORDS * WORD_BYTES;
 pub(super) const BLOB_WORDS: usize = 4096;
-/// A record's sender, receiver and amount take its lowest bits.
-const PAYMENT_BITS: u32 = AMOUNT_SHIFT + u64::BITS;
 
 /// Why some bytes are not the blobs of a batch. Blobs, words and records count from 0.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -40,6 +39,11 @@ pub fn encode_blobs(records: &[u128]) -> Vec<u8> {
 
 /// The inverse of [`encode_blobs`]. It refuses all bytes that are not the encoding of a batch's records.
 pub fn decode_blobs(bytes: &[u8]) -> Result<Vec<u128>, BlobError> {
+    decode_records::<Fr>(bytes)
+}
+
+/// [`decode_blobs`] for either circuit.
+pub fn decode_records<R: Packable>(bytes: &[u8]) -> Result<Vec<u128>, BlobError> {
     let mut records = Vec::new();
     for (index, &word) in words_of(bytes)?.iter().enumerate() {
         records.extend(split(word).ok_or(BlobError::WordTooLarge { word: index })?);
@@ -47,8 +51,7 @@ pub fn decode_blobs(bytes: &[u8]) -> Result<Vec<u128>, BlobError> {
     while records.last() == Some(&0) {
         records.pop();
     }
-    let is_payment = |record: u128| record >> PAYMENT_BITS == RECORD_MARK >> PAYMENT_BITS;
-    if let Some(record) = records.iter().position(|&record| !is_payment(record)) {
+    if let Some(record) = records.iter().position(|&record| !R::is_record(record)) {
         return Err(BlobError::NoPayment { record });
     }
     let needed = records.len().div_ceil(RECORDS_PER_BLOB as usize);
@@ -103,6 +106,9 @@ mod tests {
     use ark_ff::{BigInteger, Field};
 
     use super::*;
+    use crate::RECORD_MARK;
+
+    const PAYMENT_BITS: u32 = 112;
 
     /// Distinct records, of which the first has every bit that a payment can set.
     fn records(count: usize) -> Vec<u128> {

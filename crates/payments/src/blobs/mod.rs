@@ -17,18 +17,49 @@ use rayon::prelude::*;
 use serde_json::{Value, json};
 use sha2::{Digest as _, Sha256};
 use sha3::{Digest as _, Keccak256};
-use tutti_circuit::batch::{Word, to_word};
+use tutti_circuit::batch::{WORD_BYTES, Word, from_word, to_word};
 use tutti_files::{Access, Output, folder_of, follow_links, sync_folder};
 
 use self::encoding::BLOB_WORDS;
-pub use self::encoding::{BLOB_BYTES, BlobError, decode_blobs, encode_blobs};
+pub use self::encoding::{BLOB_BYTES, BlobError, decode_blobs, decode_records, encode_blobs};
 use self::kzg::PointBytes;
-pub use self::rebuild::rebuild_files;
-use crate::files::create_folder;
+pub use self::rebuild::{rebuild_files, rebuild_rollup};
+use crate::files::{create_folder, read};
 use crate::{FileError, RECORDS_PER_BLOB, words};
 
 /// The first byte of a blob's versioned hash.
 const KZG_VERSION: u8 = 1;
+
+/// What else a batch of `rollup` publishes, and its point binds.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Bridge {
+    /// The root after the batch.
+    pub root: Word,
+    /// For each record that is not a payment: that record, and then a sign-up's key or 0.
+    pub list: Vec<[Word; 2]>,
+}
+
+impl Bridge {
+    /// Where the list lies, given the file of the batch's blobs: `NAME.bridge` beside `NAME.blobs`.
+    pub fn path(blobs: &Path) -> PathBuf {
+        blobs.with_extension("bridge")
+    }
+
+    /// Reads the list that lies beside a file of blobs.
+    pub fn read_list(blobs: &Path) -> Result<Vec<[Word; 2]>, FileError> {
+        let path = Self::path(blobs);
+        Self::decode_list(&read(&path)?).ok_or(FileError::BridgeList(path))
+    }
+
+    /// A list's file is its words, one after another.
+    pub fn decode_list(bytes: &[u8]) -> Option<Vec<[Word; 2]>> {
+        let (words, rest) = bytes.as_chunks::<WORD_BYTES>();
+        let (pairs, odd) = words.as_chunks();
+        let fits =
+            |[record, key]: &[Word; 2]| record.starts_with(&[0; WORD_BYTES / 2]) && from_word::<Fr>(key).is_some();
+        (rest.is_empty() && odd.is_empty() && pairs.iter().all(fits)).then(|| pairs.to_vec())
+    }
+}
 
 /// One batch's blobs, committed to.
 #[derive(Clone, Debug)]
@@ -37,6 +68,7 @@ pub struct Blobs {
     /// The coefficients of each blob's polynomial in turn.
     words: Vec<Fr>,
     commitments: Vec<PointBytes>,
+    bridge: Option<Bridge>,
     point: Word,
     /// The mode of the openings that [`Blobs::save`] has deleted.
     openings_mode: OnceLock<fs::Permissions>,
@@ -53,20 +85,48 @@ impl Blobs {
     /// Commits to blobs, on all threads, for the batch that goes from the first payments hash to the second. It does
     /// not check that they hold payments.
     pub fn commit(bytes: Vec<u8>, payments_hashes: [Word; 2]) -> Result<Self, BlobError> {
-        let words = encoding::words_of(&bytes)?;
-        let commitments = words.par_chunks(BLOB_WORDS).map(kzg::commit).collect();
-        Ok(Self::new(bytes, words, commitments, payments_hashes))
+        Self::commit_with(bytes, payments_hashes, None)
     }
 
-    fn new(bytes: Vec<u8>, words: Vec<Fr>, commitments: Vec<PointBytes>, payments_hashes: [Word; 2]) -> Self {
-        // contracts/BlobSettlement.sol does the same.
-        let mut hasher = Keccak256::new();
-        hasher.update(payments_hashes.as_flattened());
-        for commitment in &commitments {
-            hasher.update(versioned_hash(commitment));
-        }
-        let point = to_word(Fr::from_be_bytes_mod_order(&hasher.finalize()));
-        Blobs { bytes, words, commitments, point, openings_mode: OnceLock::new() }
+    /// [`Blobs::commit`] for either circuit.
+    pub fn commit_with(bytes: Vec<u8>, payments_hashes: [Word; 2], bridge: Option<Bridge>) -> Result<Self, BlobError> {
+        let words = encoding::words_of(&bytes)?;
+        let commitments = words.par_chunks(BLOB_WORDS).map(kzg::commit).collect();
+        Ok(Self::new(bytes, words, commitments, payments_hashes, bridge))
+    }
+
+    fn new(
+        bytes: Vec<u8>,
+        words: Vec<Fr>,
+        commitments: Vec<PointBytes>,
+        payments_hashes: [Word; 2],
+        bridge: Option<Bridge>,
+    ) -> Self {
+        let hashes = Vec::from_iter(commitments.iter().map(versioned_hash));
+        let hashed = match &bridge {
+            // contracts/BlobSettlement.sol does the same.
+            None => [&payments_hashes[..], &hashes].concat(),
+            // As `abi.encode` has three words and two arrays: it gives where each array starts, and then its length first.
+            Some(Bridge { root, list }) => {
+                let (list, number) = (list.as_flattened(), |number: usize| to_word(Fr::from(number as u64)));
+                let starts = [5, 6 + hashes.len()].map(|words| number(words * WORD_BYTES));
+                [&payments_hashes[..], &[*root], &starts, &[number(hashes.len())], &hashes, &[number(list.len())], list]
+                    .concat()
+            }
+        };
+        let point = to_word(Fr::from_be_bytes_mod_order(&Keccak256::digest(hashed.as_flattened())));
+        Blobs { bytes, words, commitments, bridge, point, openings_mode: OnceLock::new() }
+    }
+
+    /// The bridge list, in `rollup`.
+    pub fn bridge(&self) -> Option<&Bridge> {
+        self.bridge.as_ref()
+    }
+
+    /// That list's value: it starts at 0, and each word makes it `value·point + word`.
+    pub fn bridge_value(&self) -> Option<Word> {
+        let (element, list) = (|word: &Word| Fr::from_be_bytes_mod_order(word), self.bridge()?.list.as_flattened());
+        Some(to_word(list.iter().fold(Fr::ZERO, |value, word| value * element(&self.point) + element(word))))
     }
 
     /// The blobs, one after another. An empty batch has none.
@@ -115,8 +175,15 @@ impl Blobs {
         let folder = follow_links(state).with_added_extension("blobs");
         let path = folder.join(format!("0x{}.blobs", hex::encode(self.point)));
         create_folder(&folder)?;
-        Output::new(&path).write(&self.bytes, Access::Usual)?;
-        Ok(path)
+        self.write(&path).map(|()| path)
+    }
+
+    /// Any bridge list goes [beside the blobs](Bridge::path), and first, so that whoever finds those finds it too.
+    fn write(&self, path: &Path) -> Result<(), FileError> {
+        if let Some(Bridge { list, .. }) = &self.bridge {
+            Output::new(&Bridge::path(path)).write(list.as_flattened().as_flattened(), Access::Usual)?;
+        }
+        Ok(Output::new(path).write(&self.bytes, Access::Usual)?)
     }
 
     /// Writes the blobs to `path`, durably, once it has deleted any openings beside it, which are another batch's.
@@ -128,7 +195,7 @@ impl Blobs {
             let deleted = fs::remove_file(&openings).and_then(|()| sync_folder(folder_of(&openings)));
             deleted.map_err(|error| FileError::Write { path: openings, error })?;
         }
-        Ok(Output::new(path).write(&self.bytes, Access::Usual)?)
+        self.write(path)
     }
 
     /// Works out the [openings](Blobs::openings), and writes them beside the blobs, to `path` with `.json` added.
@@ -166,9 +233,9 @@ impl OpenBlobs {
     }
 
     /// What [`Blobs::commit`] makes of all the records' encoding.
-    pub fn seal(mut self, payments_hashes: [Word; 2]) -> Blobs {
+    pub fn seal(mut self, payments_hashes: [Word; 2], bridge: Option<Bridge>) -> Blobs {
         self.commit_all();
-        Blobs::new(self.bytes, self.words, self.commitments, payments_hashes)
+        Blobs::new(self.bytes, self.words, self.commitments, payments_hashes, bridge)
     }
 
     fn commit(&mut self, count: usize) {
@@ -206,7 +273,7 @@ mod tests {
             }
             assert_eq!(open.commitments.len() as u32, count / RECORDS_PER_BLOB);
             let hashes = [[1; 32], [2; 32]];
-            let [in_steps, at_once] = [open.seal(hashes), Blobs::commit(encode_blobs(&records), hashes).unwrap()]
+            let [in_steps, at_once] = [open.seal(hashes, None), Blobs::commit(encode_blobs(&records), hashes).unwrap()]
                 .map(|Blobs { bytes, words, commitments, point, .. }| (bytes, words, commitments, point));
             assert!(in_steps == at_once, "{count} records");
         }

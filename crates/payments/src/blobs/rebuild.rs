@@ -8,14 +8,14 @@ use std::path::{Path, PathBuf};
 use ark_bls12_381::Fr;
 use serde::Deserialize;
 use serde::de::Error;
-use tutti_circuit::batch::Word;
+use tutti_circuit::batch::{Word, from_word};
 
-use super::{Blobs, decode_blobs};
-use crate::field::hash;
-use crate::files::{AnyState, read, replace};
+use super::{Blobs, Bridge, decode_records};
+use crate::files::{AnyState, not_payments, open_rollup, read};
 use crate::genesis::Purpose;
-use crate::pack::Overlay;
-use crate::{CheckpointWords, FileError, Invalid, Payment, State, StateFile, UndoLog};
+use crate::overlay::Overlay;
+use crate::record::accounts_of;
+use crate::{CheckpointWords, FileError, Invalid, Packable, State, StateFile, UndoLog};
 
 /// Applies each file of blobs, a batch's in each, to the state in a file, and returns the checkpoint that it is then at.
 /// Give `genesis` only if there is no state yet. After an error the state and its undo log are as they were.
@@ -28,10 +28,31 @@ pub fn rebuild_files(
     ends_at: Option<CheckpointWords>,
 ) -> Result<CheckpointWords, FileError> {
     let _lock = StateFile::lock(state)?;
-    let AnyState::Bls12_381(mut rebuilt) = AnyState::open(state, genesis, Purpose::Other)? else {
-        return Err(FileError::BlobsOnBn254);
-    };
-    UndoLog::of(state).all_or_none(|log| {
+    match AnyState::open(state, genesis, Purpose::Other)? {
+        AnyState::Bls12_381(first) => rebuild(first, state, batches, ends_at),
+        AnyState::Bn254(_) => Err(FileError::BlobsOnBn254),
+        AnyState::Rollup(_) => Err(not_payments(state)),
+    }
+}
+
+/// [`rebuild_files`] for `rollup`. If there is no state yet, it starts from the empty tree. A batch that has sign-ups needs
+/// its [bridge list](Bridge::path), for their keys.
+pub fn rebuild_rollup(
+    state: &Path,
+    batches: &[PathBuf],
+    ends_at: CheckpointWords,
+) -> Result<CheckpointWords, FileError> {
+    let _lock = StateFile::lock(state)?;
+    rebuild(open_rollup(state)?, state, batches, Some(ends_at))
+}
+
+fn rebuild<R: Packable<Field = Fr>>(
+    mut rebuilt: State<R>,
+    state: &Path,
+    batches: &[PathBuf],
+    ends_at: Option<CheckpointWords>,
+) -> Result<CheckpointWords, FileError> {
+    UndoLog::of_rules::<R>(state).all_or_none(|log| {
         for path in batches {
             // The end vouches for every file, and a name that looks like a point may be any other hash.
             let point = if ends_at.is_some() { None } else { named_point(path)? };
@@ -43,21 +64,23 @@ pub fn rebuild_files(
             _ => Ok(()),
         }
     })?;
-    replace(state, &rebuilt.to_bytes())?;
+    rebuilt.write(state)?;
     Ok(rebuilt.checkpoint_words())
 }
 
-fn apply_file(
-    state: &mut State<Fr>,
+fn apply_file<R: Packable<Field = Fr>>(
+    state: &mut State<R>,
     path: &Path,
     point: Option<(Word, String)>,
     log: &UndoLog,
 ) -> Result<(), FileError> {
     let no_blobs = |error| FileError::Blobs { path: path.into(), error };
     let (bytes, before, [_, start]) = (read(path)?, state.snapshot(), state.checkpoint_words());
-    if let Err((index, why)) = state.apply_records(&decode_blobs(&bytes).map_err(no_blobs)?) {
-        return Err(FileError::DoesNotFollow { path: path.into(), index, why });
-    }
+    let list = if R::HAS_BRIDGE && Bridge::path(path).exists() { Bridge::read_list(path)? } else { Vec::new() };
+    let keys = list.iter().filter(|[_, key]| *key != Word::default()).filter_map(|[_, key]| from_word(key));
+    let applied = state.apply_records_with(&decode_records::<R>(&bytes).map_err(no_blobs)?, keys);
+    state.check()?;
+    applied.map_err(|(index, why)| FileError::DoesNotFollow { path: path.into(), index, why })?;
     if let Some((point, named_by)) = point
         && Blobs::commit(bytes, [start, state.checkpoint_words()[1]]).map_err(no_blobs)?.point() != point
     {
@@ -88,23 +111,31 @@ fn named_point(path: &Path) -> Result<Option<(Word, String)>, FileError> {
     }
 }
 
-impl State<Fr> {
-    /// Advances past a batch, given its [records](decode_blobs). If one cannot be a valid payment here, this gives its
+impl<R: Packable<Field = Fr>> State<R> {
+    /// Advances past a batch, given its [records](decode_records). If one cannot be a valid payment here, this gives its
     /// index and the reason, and the state is as it was.
     pub fn apply_records(&mut self, records: &[u128]) -> Result<(), (usize, Invalid)> {
-        let mut funds = Overlay::new(self);
+        self.apply_records_with(records, std::iter::empty())
+    }
+
+    /// The same, given the keys of the batch's sign-ups too. It takes whatever the circuit does, and so more than a packer.
+    pub fn apply_records_with(
+        &mut self,
+        records: &[u128],
+        mut keys: impl Iterator<Item = Fr>,
+    ) -> Result<(), (usize, Invalid)> {
+        let mut overlay = Overlay::new(self);
+        overlay.read_ahead(records.iter().flat_map(|&record| accounts_of(record)));
         let mut payments_hash = self.payments_hash;
         for (index, &record) in records.iter().enumerate() {
-            let mut payment = Payment::of_record(record);
-            let (sender, receiver) = (funds.get(payment.from), funds.get(payment.to));
-            payment.nonce = sender.unwrap_or_default().nonce;
-            payment.check_funds(sender, receiver).map_err(|why| (index, why))?;
-            funds.apply(&payment);
-            payments_hash = hash(payments_hash, payment.data());
+            let operation = R::of_record(record, &overlay, &mut keys).map_err(|why| (index, why))?;
+            overlay.check(&operation).map_err(|why| (index, why))?;
+            overlay.apply(&operation);
+            payments_hash = R::hash(payments_hash, R::data(&operation));
         }
-        let changed = funds.into_changed();
-        self.set_funds(changed.into_iter());
-        self.payments_hash = payments_hash;
+        let (tally, leaves) = overlay.into_changes();
+        self.set_leaves(&leaves);
+        (self.tally, self.payments_hash) = (tally, payments_hash);
         Ok(())
     }
 }

@@ -102,7 +102,8 @@ impl<R: Design> Search<R> {
         let plain_collectors = if R::HAS_TALLY { 0 } else { counts.collectors };
         let late =
             LATE_SLICE_WEIGHT * cost_of([counts.late_slices() - plain_collectors, plain_collectors].map(u64::from));
-        let bands = counts.bands().zip((1..=sizes).rev().map(|count| if R::IS_CUT_FOR_A_FULL_BATCH { sizes } else { count }));
+        let bands =
+            counts.bands().zip((1..=sizes).rev().map(|count| if R::IS_CUT_FOR_A_FULL_BATCH { sizes } else { count }));
         let early: f32 =
             bands.map(|(band, sizes_with_it)| cost_of(counts.slices_in(&band)) * sizes_with_it as f32).sum();
         let slices_missing = counts.active().saturating_sub(slices.into());

@@ -16,7 +16,7 @@ use crate::field::{Exponent, hash};
 use crate::payment::{domain, shifted};
 use crate::signature::{Statement, challenge, multiples_of_base, reduced, small_order_points, verify_in_lanes};
 use crate::traffic::{test_keys, test_secret};
-use crate::tree::{self, ROOT, Tree};
+use crate::tree::{self, Place, ROOT};
 use crate::{Checkpoint, DEPTH, Funds, Invalid, Payment, PaymentField, Point, Signature};
 
 const CHAIN_ID: u64 = 7;
@@ -50,6 +50,19 @@ struct Bench<F: PaymentField> {
     keys: Vec<Point<F>>,
 }
 
+/// The first leaves of a tree. They may be the hashes of anything.
+struct Tree<F>(Vec<F>);
+
+impl<F: PaymentField> Tree<F> {
+    fn node(&self, (height, index): Place) -> F {
+        match self.0.get((index as usize) << height) {
+            None => F::constants().empty[height],
+            Some(&leaf) if height == 0 => leaf,
+            Some(_) => hash(self.node((height - 1, 2 * index)), self.node((height - 1, 2 * index + 1))),
+        }
+    }
+}
+
 impl<F: PaymentField> Bench<F> {
     fn new() -> Self {
         let (step, inputs) = slot_step(CHAIN_ID, Checked::InTheSlot, true);
@@ -57,7 +70,7 @@ impl<F: PaymentField> Bench<F> {
     }
 
     fn tree(&self, words: &[F]) -> Tree<F> {
-        Tree::new(self.keys.iter().zip(words).map(|(&[x, y], &word)| hash(hash(x, y), word)).collect())
+        Tree(self.keys.iter().zip(words).map(|(&[x, y], &word)| hash(hash(x, y), word)).collect())
     }
 
     fn words() -> [F; 4] {

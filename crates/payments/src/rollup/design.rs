@@ -3,7 +3,6 @@
 use std::ops::Range;
 
 use ark_ff::AdditiveGroup;
-use bytes::Bytes;
 use tutti_circuit::{Builder, Gate, Ports, Refusal, ShapeError, SliceId, Step, Template, UNUSED, Variable, Witness};
 
 use super::slot::{PairInputs, number, pair_step};
@@ -96,9 +95,5 @@ impl Design for RollupRules {
             }
         });
         (witness, verdict)
-    }
-
-    fn example(_: &Rollup, _: u32) -> Bytes {
-        unimplemented!("the packer does not pack operations yet")
     }
 }

@@ -5,8 +5,9 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use tutti_files::{Access, Output};
-use tutti_payments::StateFile;
+use tutti_payments::{KIND, RollupRules, Rules, StateFile};
 
+use super::payments::packing_of;
 use crate::keys;
 use crate::outputs::Kind;
 use crate::{Circuits, Traffic, outputs};
@@ -27,15 +28,15 @@ impl Options {
         let keys = self.keys.open(circuits).await?;
         let state = self.keys.generator_state();
         let out = Output::new(&self.out);
-        let check = |kind: Kind, has_blobs| {
-            outputs::check(&outputs::of_batch(&out, kind, has_blobs), &StateFile::paths(&state))
+        let check = |kind: Kind, has_blobs, has_bridge| {
+            outputs::check(&outputs::of_batch(&out, kind, has_blobs, has_bridge), &StateFile::paths(&state))
         };
         // Payments leave an undo record before they are kept. Only a batch shows how another circuit's batches start.
-        if let Ok(params) = keys.payments_params() {
-            check(outputs::USUAL_BATCH, params.blobs)?;
+        if let kind @ (KIND | RollupRules::KIND) = keys.recipe().kind.as_str() {
+            check(outputs::USUAL_BATCH, packing_of(&keys, kind)?.blobs, kind != KIND)?;
         }
         keys.generate_and_keep(&state, self.traffic, &mut |batch, blobs| {
-            check(Kind::Batch(batch), blobs.is_some())?;
+            check(Kind::Batch(batch), blobs.is_some(), blobs.is_some_and(|blobs| blobs.bridge().is_some()))?;
             if let Some(blobs) = blobs {
                 let kept = blobs.keep(&state)?;
                 if out.is_stream() {

@@ -17,6 +17,7 @@ mod payments;
 #[cfg(feature = "circom")]
 mod prove;
 mod queue;
+mod rollup;
 mod setup;
 mod size;
 mod status;
@@ -72,6 +73,9 @@ pub enum Command {
     /// Work with batches of payments
     #[command(subcommand)]
     Payments(payments::Command),
+    /// Work with batches of the circuit `rollup`
+    #[command(subcommand)]
+    Rollup(rollup::Command),
     /// Look at a circom circuit, or pack its batches
     #[cfg(feature = "circom")]
     #[command(subcommand)]
@@ -167,6 +171,7 @@ impl Cli {
             }
             Command::Generate(options) => options.run(&circuits).await?,
             Command::Payments(command) => command.run(&circuits).await?,
+            Command::Rollup(command) => command.run(&circuits).await?,
             #[cfg(feature = "circom")]
             Command::Circom(command) => command.run(&circuits).await?,
             #[cfg(feature = "circom")]

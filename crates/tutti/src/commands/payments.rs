@@ -6,12 +6,13 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
+use serde::Deserialize;
 use serde_json::json;
 use tutti_client::{Batch, Client, State, Status};
 use tutti_files::{Ending, Output};
 use tutti_payments::{
-    Blobs, CheckpointWords, KIND, PackFiles, Packed, Packing, Rewound, Source, StateFile, Target, UndoLog, pack_files,
-    rebuild_files,
+    Blobs, Bridge, CheckpointWords, Cut, FileError, KIND, PackFiles, Packed, Packing, Rewound, Sink, Source, StateFile,
+    Target, UndoLog, check_file, pack_files, rebuild_files,
 };
 
 use crate::blocking::blocking;
@@ -32,6 +33,8 @@ pub enum Command {
     Rebuild(Rebuild),
     /// Write the commitments and openings of a proven batch's blobs again, to FILE.blobs.json
     Open(Open),
+    /// Read all of a state, such as a backup, and fail if any of it is damaged
+    Check(Check),
 }
 
 impl Command {
@@ -42,18 +45,46 @@ impl Command {
             Command::Prune(prune) => prune.run().await,
             Command::Rebuild(rebuild) => blocking(move || rebuild.run()).await,
             Command::Open(open) => blocking(move || open.run()).await,
+            Command::Check(check) => blocking(move || check.run()).await,
         }
     }
 }
 
 #[derive(clap::Args)]
 pub struct Pack {
-    /// The accounts and their tree. What each batch changes is kept in STATE.undo
-    #[arg(long)]
-    state: PathBuf,
+    #[command(flatten)]
+    common: Packer,
     /// The accounts to start a new state from
     #[arg(long, value_name = "ACCOUNTS.json")]
     genesis: Option<PathBuf>,
+    /// Pack for keys that were made with --blobs, and write STATE.blobs/POINT.blobs too, and for a file also FILE.blobs
+    /// [default: as the keys were made]
+    // Writes the blobs that such keys bind a batch to. Off, since other keys refuse that batch. Turn it on for keys
+    // with blobs, when no keys are at hand to say so. A blob takes 13 ms of CPU at the seal: journal/packer.md.
+    #[arg(long)]
+    blobs: bool,
+}
+
+impl Pack {
+    async fn run(self, circuits: &Arc<dyn Circuits>) -> Result<()> {
+        let Pack { common, genesis, blobs } = self;
+        let (state, inputs) = (common.state.clone(), Vec::from_iter(genesis.clone()));
+        let pack = move |payments: Source, out: Sink, packing, admit: &Admit| {
+            pack_files(PackFiles { state: &state, genesis: genesis.as_deref(), payments, out }, packing, admit)
+        };
+        common.run(circuits, KIND, blobs, inputs, pack).await
+    }
+}
+
+/// Says why the cluster would refuse a batch.
+pub type Admit<'a> = dyn Fn(&Bytes) -> Result<(), String> + 'a;
+
+// What packing takes, for either circuit.
+#[derive(clap::Args)]
+pub struct Packer {
+    /// The accounts and their tree. What each batch changes is kept in STATE.undo
+    #[arg(long)]
+    pub state: PathBuf,
     /// Pack invalid payments as they are and leave the state alone, to test what a cluster does with them
     // Makes invalid batches. Off, since a cluster fails them. Turn it on only to test a cluster. There is no gain to
     // measure. Only journal/bugs/pack-destroyed-its-state.md speaks of it.
@@ -65,12 +96,6 @@ pub struct Pack {
     /// [default: the key's]
     #[arg(long, value_name = "COUNT")]
     payments_per_slice: Option<u32>,
-    /// Pack for keys that were made with --blobs, and write STATE.blobs/POINT.blobs too, and for a file also FILE.blobs
-    /// [default: as the keys were made]
-    // Writes the blobs that such keys bind a batch to. Off, since other keys refuse that batch. Turn it on for keys
-    // with blobs, when no keys are at hand to say so. A blob takes 13 ms of CPU at the seal: journal/packer.md.
-    #[arg(long)]
-    blobs: bool,
     /// The signed payments. With - they are packed as they come on the standard input, and are kept in STATE.undo.
     /// A pipe must hold one list, or end with the line "end", in its quotes
     #[arg(value_name = "PAYMENTS.json")]
@@ -80,50 +105,46 @@ pub struct Pack {
     out: PathBuf,
 }
 
-impl Pack {
-    /// Prints what was packed, with the public inputs that its receipt must have.
-    async fn run(mut self, circuits: &Arc<dyn Circuits>) -> Result<()> {
-        let mut keys = self.keys.open_if_given(circuits).await?;
-        let params = keys.as_ref().map(Keys::payments_params).transpose();
+impl Packer {
+    /// Prints what was packed, with the public inputs that its receipt must have. No output may replace one of `inputs`.
+    pub async fn run(
+        self,
+        circuits: &Arc<dyn Circuits>,
+        kind: &str,
+        blobs: bool,
+        inputs: Vec<PathBuf>,
+        pack: impl FnOnce(Source, Sink, Packing, &Admit) -> Result<Packed, FileError> + Send + 'static,
+    ) -> Result<()> {
+        let keys = self.keys.open_if_given(circuits).await?;
+        let of_keys = keys.as_ref().map(|keys| packing_of(keys, kind)).transpose();
         // An unchecked batch need not suit the keys at all. It takes only its format from them.
-        let params = if self.unchecked { params.unwrap_or(None) } else { params? };
-        self.blobs |= params.is_some_and(|params| params.blobs);
-        if self.unchecked {
-            keys = None;
-        }
+        let of_keys = if self.unchecked { of_keys.unwrap_or(None) } else { of_keys? }.unwrap_or_default();
+        let (keys, limits) = if self.unchecked { (None, Packing::default()) } else { (keys, of_keys) };
+        let (per_slice, blobs) = (self.payments_per_slice.or(limits.per_slice), blobs || of_keys.blobs);
+        let packing = Packing { unchecked: self.unchecked, per_slice, blobs, ..limits };
         let out = Output::new(&self.out);
-        let mut kept = StateFile::paths(&self.state);
-        kept.extend(self.genesis.clone());
-        kept.push(self.payments.clone());
-        outputs::check(&outputs::of_batch(&out, outputs::USUAL_BATCH, self.blobs), &kept)?;
-        blocking(move || self.pack(keys, &out)).await
+        let kept = [StateFile::paths(&self.state), inputs, vec![self.payments.clone()]].concat();
+        outputs::check(&outputs::of_batch(&out, outputs::USUAL_BATCH, blobs, kind != KIND), &kept)?;
+        blocking(move || self.pack(keys, &out, |payments, out, admit| pack(payments, out, packing, admit))).await
     }
 
-    fn pack(self, keys: Option<Keys>, out: &Output) -> Result<()> {
-        let params = keys.as_ref().map(Keys::payments_params).transpose()?;
-        let packing = Packing {
-            unchecked: self.unchecked,
-            per_slice: self.payments_per_slice.or(params.and_then(|params| params.per_slice)),
-            capacity: params.and_then(|params| params.capacity),
-            blobs: self.blobs,
-            cut: params.and_then(|params| params.cut),
-        };
-        let files = PackFiles {
-            state: &self.state,
-            genesis: self.genesis.as_deref(),
-            payments: match (pipes::reader(&self.payments)?, pipes::ending(&self.payments)) {
-                (None, _) => Source::File(&self.payments),
-                (Some(pipe), Ending::Closed) => Source::Pipe(pipe),
-                (Some(pipe), Ending::Marked) => Source::MarkedPipe(pipe),
-            },
-            out: out.open_for_batch()?,
+    fn pack(
+        self,
+        keys: Option<Keys>,
+        out: &Output,
+        pack: impl FnOnce(Source, Sink, &Admit) -> Result<Packed, FileError>,
+    ) -> Result<()> {
+        let payments = match (pipes::reader(&self.payments)?, pipes::ending(&self.payments)) {
+            (None, _) => Source::File(&self.payments),
+            (Some(pipe), Ending::Closed) => Source::Pipe(pipe),
+            (Some(pipe), Ending::Marked) => Source::MarkedPipe(pipe),
         };
         // The very check that a coordinator makes of the curve and the chain id.
         let admit = |batch: &Bytes| match &keys {
             Some(keys) => keys.public_inputs(batch).map(drop).map_err(|error| error.to_string()),
             None => Ok(()),
         };
-        let Packed { payments, bytes, public_inputs, blobs, kept } = pack_files(files, packing, admit)?;
+        let Packed { payments, bytes, public_inputs, blobs, kept } = pack(payments, out.open_for_batch()?, &admit)?;
         if keys.is_none() && !self.unchecked {
             eprintln!("The batch was not checked against a key's capacity: give --dir or --keys for that.");
         }
@@ -139,9 +160,24 @@ impl Pack {
     }
 }
 
+/// How to pack for some keys, which must be for the circuit `kind`.
+pub fn packing_of(keys: &Keys, kind: &str) -> Result<Packing> {
+    #[derive(Deserialize)]
+    struct Params {
+        capacity: Option<u32>,
+        per_slice: Option<u32>,
+        #[serde(default)]
+        blobs: bool,
+        cut: Option<Cut>,
+    }
+    ensure!(keys.recipe().kind == kind, "the keys are for {keys}; give --dir or --keys of a {kind} cluster");
+    let Params { capacity, per_slice, blobs, cut } = Params::deserialize(&keys.recipe().params)?;
+    Ok(Packing { unchecked: false, per_slice, capacity, blobs: blobs || kind != KIND, cut })
+}
+
 #[derive(clap::Args)]
 pub struct Rewind {
-    /// The state of `tutti payments pack`, or DIR/generator.state for `tutti generate`
+    /// The state of `pack`, or DIR/generator.state for `tutti generate`
     #[arg(long)]
     state: PathBuf,
     /// Go to where this batch's proof ended instead, as after a reorg
@@ -159,7 +195,7 @@ pub struct Rewind {
 
 impl Rewind {
     /// Prints where the next batch will start.
-    async fn run(self) -> Result<()> {
+    pub async fn run(self) -> Result<()> {
         let has_state = self.state.exists() || UndoLog::of(&self.state).genesis().is_some();
         ensure!(has_state, "there is no state at {}", self.state.display());
         // A batch that is being packed would change what "the last batch" means, so this does not wait for it.
@@ -208,18 +244,23 @@ impl Rewind {
 /// A proof shows by its end whether it is this state's. A queue with none can show that only by its keys, and by the
 /// other queues' proofs.
 async fn ensure_queue_is_for(state: &StateFile, client: &Client) -> Result<()> {
-    let (curve, chain_id) = state.chain()?;
+    let (kind, curve, domain, log) = state.describe()?;
     let Status { circuit, queues, .. } = client.status().await?;
+    // The keys of `rollup` suit every domain.
+    let chain_id = (kind == KIND).then_some(domain as u64);
     ensure!(
-        circuit.is_some_and(|it| it.kind == KIND && it.curve == curve && it.params["chain_id"] == chain_id),
-        "this queue has no proof, and is not for this state's payments, which are on {curve} with the chain id {chain_id}. \
-         So the state was not changed. Check --queue and --url, or give --back"
+        circuit.is_some_and(|it| it.kind == kind
+            && it.curve == curve
+            && chain_id.is_none_or(|id| it.params["chain_id"] == id)),
+        "this queue has no proof, and is not for this state's payments, which are on {curve} {}. \
+         So the state was not changed. Check --queue and --url, or give --back",
+        chain_id.map_or(format!("in the circuit `{kind}`"), |id| format!("with the chain id {id}"))
     );
     for name in queues.into_iter().map(|queue| queue.name) {
         let proof = client.clone().for_queue(&name).last_proof().await?;
         if let Some(end) = proof.and_then(|proof| end_of(&proof).ok()) {
             ensure!(
-                UndoLog::of(state.path()).batches_up_to(end)? == 0,
+                log.batches_up_to(end)? == 0,
                 "this queue has no proof, but the queue `{name}` has proven a batch of this state. So the state was not \
                  changed. Give --queue {name}, or --back"
             );
@@ -247,7 +288,7 @@ async fn ensure_nothing_lost_after(client: &Client, mut batch_id: u64) -> Result
 
 #[derive(clap::Args)]
 pub struct Prune {
-    /// The state of `tutti payments pack`, or DIR/generator.state for `tutti generate`
+    /// The state of `pack`, or DIR/generator.state for `tutti generate`
     #[arg(long)]
     state: PathBuf,
     /// How many proven batches can still be undone afterwards. Batches with no proof yet always can
@@ -258,7 +299,7 @@ pub struct Prune {
 }
 
 impl Prune {
-    async fn run(self) -> Result<()> {
+    pub async fn run(self) -> Result<()> {
         ensure!(self.state.exists(), "there is no state at {}", self.state.display());
         let deleted = match self.connection.client(BRIEFLY)?.last_proof().await? {
             Some(proof) => StateFile::lock(&self.state)?.prune(end_of(&proof)?, self.keep)?,
@@ -305,21 +346,46 @@ pub struct Open {
 }
 
 impl Open {
-    fn run(self) -> Result<()> {
+    pub fn run(self) -> Result<()> {
         let openings = (Output::new(&self.blobs.with_added_extension("json")), outputs::Kind::Openings);
         outputs::check(&[openings], &[self.blobs.clone(), self.receipt.clone()])?;
-        let [_, old_hash, _, new_hash, point, _, _] = Receipt::read(&self.receipt)?.input_words()?[..] else {
-            bail!("{} is not the receipt of a batch with blobs", self.receipt.display())
+        let inputs = Receipt::read(&self.receipt)?.input_words()?;
+        let (hashes, point, bridge) = match inputs[..] {
+            [_, old_hash, _, new_hash, point, _, _] => ([old_hash, new_hash], point, None),
+            [_, old_hash, root, new_hash, point, _, _, _, _, _] => {
+                ([old_hash, new_hash], point, Some(Bridge { root, list: Bridge::read_list(&self.blobs)? }))
+            }
+            _ => bail!("{} is not the receipt of a batch with blobs", self.receipt.display()),
         };
         let name = self.blobs.display();
-        let blobs = Blobs::commit(files::read(&self.blobs)?, [old_hash, new_hash]);
+        let blobs = Blobs::commit_with(files::read(&self.blobs)?, hashes, bridge);
         let blobs = blobs.with_context(|| format!("{name} is not one batch's blobs"))?;
         ensure!(blobs.point() == point, "{name} is not the blobs of the batch in {}", self.receipt.display());
         Ok(blobs.save_openings(&self.blobs)?)
     }
 }
 
-fn checkpoint(text: &str) -> Result<CheckpointWords, &'static str> {
+#[derive(clap::Args)]
+pub struct Check {
+    /// The state's file
+    #[arg(long)]
+    state: PathBuf,
+}
+
+impl Check {
+    /// Prints where the next batch will start, and what the state counts.
+    pub fn run(self) -> Result<()> {
+        let ([root, payments_hash], tally) = check_file(&self.state)?;
+        let (root, payments_hash) = (to_hex(&root), to_hex(&payments_hash));
+        println!(
+            "{}",
+            json!({ "accounts": tally.accounts, "payments_hash": payments_hash, "requests": tally.requests, "root": root })
+        );
+        Ok(())
+    }
+}
+
+pub fn checkpoint(text: &str) -> Result<CheckpointWords, &'static str> {
     let word = |text: &str| {
         let bytes = tutti_files::json::integer(text.trim())?.to_biguint()?.to_bytes_be();
         [vec![0; 32usize.checked_sub(bytes.len())?], bytes].concat().try_into().ok()
@@ -328,7 +394,7 @@ fn checkpoint(text: &str) -> Result<CheckpointWords, &'static str> {
     words.ok_or("give the root, a comma and the payments hash, each in decimal or as 0x and hex")
 }
 
-fn print_checkpoint([root, payments_hash]: CheckpointWords) {
+pub fn print_checkpoint([root, payments_hash]: CheckpointWords) {
     println!("{}", json!({ "payments_hash": to_hex(&payments_hash), "root": to_hex(&root) }));
 }
 

@@ -10,6 +10,7 @@ use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
+use crate::rewinding::state_in;
 use crate::support::*;
 use crate::upload::uploads_are_open;
 
@@ -438,7 +439,7 @@ fn a_link_to_a_state_stays_a_link_and_a_socket_is_not_replaced() {
     let (state, link) = (dir.path().join("state"), dir.path().join("link"));
     symlink("state", &link).unwrap();
     fs::set_permissions(&state, fs::Permissions::from_mode(0o600)).unwrap();
-    let before = fs::read(&state).unwrap();
+    let before = state_in(&state);
 
     // It stands for /dev/null, which a test must not put at risk.
     let socket = dir.path().join("socket");
@@ -447,10 +448,10 @@ fn a_link_to_a_state_stays_a_link_and_a_socket_is_not_replaced() {
     assert!(socket.metadata().unwrap().file_type().is_socket());
 
     succeeds(&mut tutti(dir.path(), "payments pack --state link p1 --out batch"));
-    assert!(link.is_symlink() && fs::read(&state).unwrap() != before);
+    assert!(link.is_symlink() && state_in(&state) != before);
     assert_eq!(state.metadata().unwrap().permissions().mode() & 0o777, 0o600);
     succeeds(&mut tutti(dir.path(), "payments rewind --state state --back 1"));
-    assert!(fs::read(&link).unwrap() == before);
+    assert!(state_in(&link) == before);
 }
 
 #[tokio::test]
@@ -493,7 +494,7 @@ async fn piped_payments_outlast_an_upload_that_is_refused_after_its_seal() {
     uploads_are_open(&cluster, 0).await;
     // An empty batch ends where the last one did, and must not replace its payments.
     succeeds(cluster.tutti("payments pack --state state - --out empty").stdin(joined(cluster.dir(), &[])));
-    let packed = fs::read(cluster.dir().join("state")).unwrap();
+    let packed = state_in(&cluster.dir().join("state"));
 
     let rewind = cluster.tutti("payments rewind --state state").output().unwrap();
     let said = String::from_utf8(rewind.stderr).unwrap();
@@ -504,7 +505,7 @@ async fn piped_payments_outlast_an_upload_that_is_refused_after_its_seal() {
         succeeds(&mut cluster.tutti(&format!("payments pack --state state {payments} --out batch")));
         succeeds(&mut cluster.tutti("submit batch --wait"));
     }
-    assert!(fs::read(cluster.dir().join("state")).unwrap() == packed);
+    assert!(state_in(&cluster.dir().join("state")) == packed);
 
     succeeds(&mut cluster.tutti("payments prune --state state --keep 1"));
     assert_eq!(Vec::from_iter(kept.iter().map(|path| cluster.dir().join(path).exists())), [false, true]);
@@ -552,7 +553,7 @@ fn a_rewind_names_the_payments_of_a_packer_that_died_at_its_seal() {
     succeeds(&mut run("pack p1 --out batch"));
     let before = fs::read(&state).unwrap();
     succeeds(run("pack - --out batch").stdin(joined(dir.path(), &["p2"])));
-    let packed = fs::read(&state).unwrap();
+    let packed = state_in(&state);
     // That is all that the packer writes after the seal.
     fs::write(&state, before).unwrap();
 
@@ -562,7 +563,7 @@ fn a_rewind_names_the_payments_of_a_packer_that_died_at_its_seal() {
     for payments in ["p1", &named[0]] {
         succeeds(&mut run(&format!("pack {payments} --out batch")));
     }
-    assert!(fs::read(&state).unwrap() == packed);
+    assert!(state_in(&state) == packed);
 }
 
 #[test]
@@ -585,7 +586,7 @@ fn a_rewind_takes_the_state_forward_though_its_first_packer_wrote_none() {
     let receipt = serde_json::json!({ "batch_id": 1, "public_inputs": public_inputs, "proof": "0x" });
     fs::write(dir.path().join("receipt"), receipt.to_string()).unwrap();
     succeeds(&mut run("rewind --state new --receipt receipt"));
-    assert!(fs::read(dir.path().join("new")).unwrap() == fs::read(dir.path().join("state")).unwrap());
+    assert!(state_in(&dir.path().join("new")) == state_in(&dir.path().join("state")));
     fails_saying(&mut run("rewind --state other --receipt receipt"), "there is no state");
 }
 

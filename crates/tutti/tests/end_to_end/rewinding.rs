@@ -1,13 +1,25 @@
 //! A state of payments can always reach the end of its last proof, whatever is rewound, pruned or restored.
 
+use std::path::Path;
+
 use rustix::process::Signal;
 
 use crate::support::*;
 
 const PAYMENTS: &str = "--circuit payments --slices 2 --rows-log2 15 --workers 1";
 
-fn state(cluster: &Cluster) -> Vec<u8> {
-    std::fs::read(cluster.dir().join("generator.state")).unwrap()
+/// A state of `payments`, on either curve.
+pub type AnyState = (Option<tutti_payments::State<ark_bn254::Fr>>, Option<tutti_payments::State<ark_bls12_381::Fr>>);
+
+/// All that a state's file holds. Two files of one state need not have the same bytes.
+pub fn state_in(path: &Path) -> AnyState {
+    let state = (tutti_payments::State::load(path).ok(), tutti_payments::State::load(path).ok());
+    assert!(state != (None, None), "{} is no state", path.display());
+    state
+}
+
+fn state(cluster: &Cluster) -> AnyState {
+    state_in(&cluster.dir().join("generator.state"))
 }
 
 fn payments(cluster: &Cluster, args: &str) -> std::process::Command {

@@ -276,7 +276,7 @@ fn assigned(steps: &Steps<Fr>, (slice, step): (SliceId, u32), assign: impl FnOnc
 
 /// Applies a payment to the `actual` accounts, and gives its slot. The actual sender signs for the `signed` accounts.
 fn applied(state: &mut State<Fr>, amount: u64, [from, to]: [u32; 2], actual: [u32; 2]) -> Slot<Fr> {
-    let [sender, receiver] = actual.map(|account| state.accounts[account as usize]);
+    let [sender, receiver] = actual.map(|account| state.accounts()[account as usize]);
     let message =
         Payment { from, to, amount, nonce: sender.funds.nonce, ..Payment::<Fr>::default() }.message(CHAIN_ID_DEFAULT);
     let signature = Signature::new(test_secret::<Fr>(actual[0]), sender.key, message);
@@ -294,16 +294,16 @@ fn applied(state: &mut State<Fr>, amount: u64, [from, to]: [u32; 2], actual: [u3
         sender_key: sender.key,
         balance_left: Fr::from(sender.funds.balance) - Fr::from(amount),
         receiver_key_hash: crate::field::hash(receiver.key[0], receiver.key[1]),
-        receiver_word: state.accounts[actual[1] as usize].funds.word(),
+        receiver_word: state.funds(actual[1]).unwrap().word(),
         signature,
         challenge: challenge(signature.r8, sender.key, message).into_bigint(),
     }
 }
 
 pub fn change(state: &mut State<Fr>, account: u32, apply: impl FnOnce(&mut Funds)) {
-    let mut funds = state.accounts[account as usize].funds;
-    apply(&mut funds);
-    state.set_funds([(account, funds)].into_iter());
+    let mut leaf = state.tree.leaf(account);
+    apply(&mut leaf.funds[0]);
+    state.set_leaves(&[(account, leaf)]);
 }
 
 /// What one unit of time adds to a tag.

@@ -92,7 +92,7 @@ fn the_products_refuse_a_mint_a_stale_read_and_an_empty_leaf() {
         let (mut forgery, skipped) = (empty(&target).pay(0, [0, to]), empty(&target).mint(to, 60));
         let paid = forgery.slots[0].as_mut().unwrap();
         paid.slot.receiver.siblings = crate::tree::path(to).map(|place| skipped.state.tree.node(place));
-        paid.slot.receiver_word = skipped.state.accounts[to as usize].funds.word();
+        paid.slot.receiver_word = skipped.state.funds(to).unwrap().word();
         paid.gaps[1] = Fr::from(gap);
         (forgery.new, forgery.state) = (skipped.new, skipped.state);
         reaches_its_root_but_for(PRODUCTS, &forgery);

@@ -1,0 +1,283 @@
+//! The tree of accounts, in *tiles*: each has the nodes of a few levels below one node, and a lowest one has the leaves too.
+//!
+//! Copies of a tree share the tiles that neither has changed, and a tile is read from the [`Store`] when it is first
+//! needed. So a copy costs nothing, and all other work follows the accounts that it names. journal/state.md has the figures.
+
+use std::sync::{Arc, OnceLock};
+
+use rayon::prelude::*;
+
+use super::store::Store;
+use crate::rules::{Leaf, Rules};
+use crate::tree::{Place, ROOT};
+use crate::{DEPTH, FileError};
+
+/// A lowest tile has `2^LEAVES_LOG2` leaves. Three such tiles fill a page of the store.
+const LEAVES_LOG2: usize = 3;
+/// Any other tile has this many levels, and fills a page.
+const LEVELS: usize = 6;
+/// Fewer leaves than this are not worth other threads.
+const PARALLEL_LEAVES_MIN: usize = 64;
+
+/// A tile is named by the place of the node above it, its *root*.
+#[derive(Clone, Debug)]
+pub(super) struct Tile<F> {
+    /// Level by level, from the root's two children down.
+    pub nodes: Box<[F]>,
+    /// A lowest tile has one for each node of its last level. Any other has none.
+    pub leaves: Box<[Leaf<F>]>,
+    /// Any other has one for each node of its last level.
+    children: Box<[Link<F>]>,
+}
+
+/// If this is not set, the tile is empty, or is as the store has it.
+type Link<F> = OnceLock<Arc<Tile<F>>>;
+
+/// The height of the last level of the tiles whose roots have the height `top`.
+fn floor<R: Rules>(top: usize) -> usize {
+    let lowest = R::LEAF_HEIGHT + LEAVES_LOG2;
+    if top == lowest { R::LEAF_HEIGHT } else { lowest + (top - lowest - 1) / LEVELS * LEVELS }
+}
+
+pub(super) fn is_lowest<R: Rules>(top: usize) -> bool {
+    floor::<R>(top) == R::LEAF_HEIGHT
+}
+
+/// The places at one height below a node.
+fn below((top, index): Place, height: usize) -> impl Iterator<Item = Place> {
+    (index << (top - height)..(index + 1) << (top - height)).map(move |index| (height, index))
+}
+
+/// Which of its level a node is, in a tile whose root has the height `top`.
+fn column(top: usize, (height, index): Place) -> usize {
+    index as usize % (1 << (top - height))
+}
+
+/// Where such a tile has that node.
+fn position(top: usize, place: Place) -> usize {
+    (1 << (top - place.0)) - 2 + column(top, place)
+}
+
+impl<F: Copy + Default> Tile<F> {
+    /// Takes the tile's nodes from `source` in their order, and then its leaves.
+    pub fn new<R: Rules<Field = F>, S>(
+        root @ (top, _): Place,
+        source: &mut S,
+        node: impl Fn(&mut S, Place) -> Option<F>,
+        leaf: impl Fn(&mut S, u32) -> Option<Leaf<F>>,
+    ) -> Option<Self> {
+        let width = 1 << (top - floor::<R>(top));
+        let (leaf_count, child_count) = if is_lowest::<R>(top) { (width, 0) } else { (0, width) };
+        let (mut nodes, mut leaves) = (Vec::with_capacity(2 * width - 2), Vec::with_capacity(leaf_count));
+        for place in (floor::<R>(top)..top).rev().flat_map(|height| below(root, height)) {
+            nodes.push(node(source, place)?);
+        }
+        for (_, index) in below(root, floor::<R>(top)).take(leaf_count) {
+            leaves.push(leaf(source, index)?);
+        }
+        Some(Tile { nodes: nodes.into(), leaves: leaves.into(), children: vec![Link::new(); child_count].into() })
+    }
+}
+
+/// The leaves and the nodes. A part with no accounts takes no room.
+pub(crate) struct Tree<R: Rules> {
+    root: R::Field,
+    top: Link<R::Field>,
+    store: Option<Arc<Store<R>>>,
+}
+
+impl<R: Rules> Tree<R> {
+    pub fn empty() -> Self {
+        Tree { root: R::empty(DEPTH), top: Link::new(), store: None }
+    }
+
+    /// A tree that reads its tiles when they are needed. Trust nothing that came of it until [`Tree::check`] has passed.
+    pub(super) fn stored(root: R::Field, store: Store<R>) -> Self {
+        Tree { root, top: Link::new(), store: Some(Arc::new(store)) }
+    }
+
+    /// The tree with these nodes and leaves, unless one of them is missing.
+    pub fn of_nodes(
+        node: impl Fn(Place) -> Option<R::Field> + Sync,
+        leaf: impl Fn(u32) -> Option<Leaf<R::Field>> + Sync,
+    ) -> Option<Self> {
+        Some(Tree { root: node(ROOT)?, top: Self::build(ROOT, &node, &leaf)?, store: None })
+    }
+
+    fn build(
+        root: Place,
+        node: &(impl Fn(Place) -> Option<R::Field> + Sync),
+        leaf: &(impl Fn(u32) -> Option<Leaf<R::Field>> + Sync),
+    ) -> Option<Link<R::Field>> {
+        if node(root)? == R::empty(root.0) {
+            return Some(Link::new());
+        }
+        let mut tile = Tile::new::<R, _>(root, &mut (), |(), place| node(place), |(), index| leaf(index))?;
+        if !is_lowest::<R>(root.0) {
+            let children = Vec::from_iter(below(root, floor::<R>(root.0))).into_par_iter();
+            tile.children = children.map(|child| Self::build(child, node, leaf)).collect::<Option<Vec<_>>>()?.into();
+        }
+        Some(Arc::new(tile).into())
+    }
+
+    /// Fails if a tile could not be read. An empty one has then stood in for it.
+    pub fn check(&self) -> Result<(), FileError> {
+        self.store.as_ref().map_or(Ok(()), |store| store.check())
+    }
+
+    /// [`Tree::check`] for every tile. It keeps no lowest one.
+    pub fn check_all(&self) -> Result<(), FileError> {
+        if let Some(store) = &self.store {
+            self.tiles_unlike(&Self::empty()).into_par_iter().for_each(|root| _ = store.fetch(root, self.node(root)));
+        }
+        self.check()
+    }
+
+    /// Reads every tile, and lets go of the store.
+    pub fn read_all(&mut self) -> Result<(), FileError> {
+        self.tiles_unlike(&Self::empty()).into_par_iter().for_each(|root| _ = self.tile(root));
+        self.check()?;
+        self.store = None;
+        Ok(())
+    }
+
+    /// Reads the tiles above some leaves, on all threads.
+    pub fn read_ahead(&self, leaves: impl IntoIterator<Item = u32>) {
+        if self.store.is_some() {
+            let mut leaves = Vec::from_iter(leaves);
+            leaves.sort_unstable();
+            leaves.into_par_iter().with_min_len(PARALLEL_LEAVES_MIN).for_each(|index| _ = self.leaf(index));
+        }
+    }
+
+    /// A place beyond the tree is empty.
+    pub fn node(&self, place @ (height, index): Place) -> R::Field {
+        if index >> (DEPTH - height) > 0 {
+            R::empty(height)
+        } else if place == ROOT {
+            self.root
+        } else {
+            let (tile, top) = self.tile_with(place);
+            tile.nodes[position(top, place)]
+        }
+    }
+
+    /// A leaf beyond the tree is empty.
+    pub fn leaf(&self, index: u32) -> Leaf<R::Field> {
+        if index >> (DEPTH - R::LEAF_HEIGHT) > 0 {
+            return Leaf::default();
+        }
+        let (tile, top) = self.tile_with((R::LEAF_HEIGHT, index));
+        tile.leaves[column(top, (R::LEAF_HEIGHT, index))]
+    }
+
+    pub(super) fn tile(&self, (top, index): Place) -> &Tile<R::Field> {
+        self.tile_with((top - 1, 2 * index)).0
+    }
+
+    /// The tile that has a node, and the height of that tile's root.
+    fn tile_with(&self, (height, index): Place) -> (&Tile<R::Field>, usize) {
+        let (mut tile, mut top) = (self.top.get_or_init(|| self.read(ROOT, self.root)), DEPTH);
+        while height < floor::<R>(top) {
+            let child = (floor::<R>(top), index >> (floor::<R>(top) - height));
+            let read = || self.read(child, tile.nodes[position(top, child)]);
+            (tile, top) = (tile.children[column(top, child)].get_or_init(read), child.0);
+        }
+        (tile, top)
+    }
+
+    fn read(&self, root: Place, value: R::Field) -> Arc<Tile<R::Field>> {
+        let stored = self.store.as_ref().filter(|_| value != R::empty(root.0));
+        stored.and_then(|store| store.tile(root, value)).unwrap_or_else(|| {
+            let empty = Tile::new::<R, _>(
+                root,
+                &mut (),
+                |(), (height, _)| Some(R::empty(height)),
+                |(), _| Some(Leaf::default()),
+            );
+            Arc::new(empty.expect("no node is missing"))
+        })
+    }
+
+    /// Sets some leaves, which are distinct and in order. `node` gives the new value of each node above them.
+    pub fn write(&mut self, leaves: &[(u32, Leaf<R::Field>)], node: impl Fn(Place) -> R::Field + Sync) {
+        if !leaves.is_empty() {
+            let mut top = std::mem::take(&mut self.top);
+            self.write_below(&mut top, ROOT, self.root, leaves, &node);
+            (self.top, self.root) = (top, node(ROOT));
+        }
+    }
+
+    fn write_below(
+        &self,
+        link: &mut Link<R::Field>,
+        root @ (top, _): Place,
+        old_value: R::Field,
+        leaves: &[(u32, Leaf<R::Field>)],
+        node: &(impl Fn(Place) -> R::Field + Sync),
+    ) {
+        let mut tile = link.take().unwrap_or_else(|| self.read(root, old_value));
+        let Tile { nodes, leaves: own_leaves, children } = Arc::make_mut(&mut tile);
+        let by_node = |height: usize| {
+            let above = move |&(index, _): &(u32, _)| (height, index >> (height - R::LEAF_HEIGHT));
+            leaves.chunk_by(move |one, other| above(one) == above(other)).map(move |run| (above(&run[0]), run))
+        };
+        if is_lowest::<R>(top) {
+            leaves.iter().for_each(|&(index, leaf)| own_leaves[column(top, (R::LEAF_HEIGHT, index))] = leaf);
+        } else {
+            let take = |(child, run)| (std::mem::take(&mut children[column(top, child)]), child, run);
+            let mut written = Vec::from_iter(by_node(floor::<R>(top)).map(take));
+            let together = if leaves.len() < PARALLEL_LEAVES_MIN { written.len() } else { 1 };
+            written.par_iter_mut().with_min_len(together).for_each(|(link, child, run)| {
+                self.write_below(link, *child, nodes[position(top, *child)], run, node);
+            });
+            written.into_iter().for_each(|(link, child, _)| children[column(top, child)] = link);
+        }
+        for (place, _) in (floor::<R>(top)..top).flat_map(by_node) {
+            nodes[position(top, place)] = node(place);
+        }
+        *link = tile.into();
+    }
+
+    /// The tiles whose roots have other values in `other`. It reads no lowest tile.
+    pub(super) fn tiles_unlike(&self, other: &Self) -> Vec<Place> {
+        let mut unlike = Vec::from_iter((self.root != other.root).then_some(ROOT));
+        let mut tier = 0..unlike.len();
+        while !tier.is_empty() && !is_lowest::<R>(unlike[tier.start].0) {
+            let children = |&root: &Place| self.children_unlike(other, root);
+            let children: Vec<_> = unlike[tier.clone()].par_iter().flat_map_iter(children).collect();
+            unlike.extend(children);
+            tier = tier.end..unlike.len();
+        }
+        unlike
+    }
+
+    /// The places of a tile's last level that have other values in `other`.
+    fn children_unlike<'a>(&'a self, other: &'a Self, root @ (top, _): Place) -> impl Iterator<Item = Place> + 'a {
+        let [ours, theirs] = [self, other].map(|tree| &tree.tile(root).nodes);
+        below(root, floor::<R>(top)).filter(move |&place| ours[position(top, place)] != theirs[position(top, place)])
+    }
+
+    /// The indices of the leaves that differ from `other`'s, in order.
+    pub fn leaves_unlike(&self, other: &Self) -> Vec<u32> {
+        let lowest = self.tiles_unlike(other).into_par_iter().filter(|&(top, _)| is_lowest::<R>(top));
+        lowest.flat_map_iter(|root| self.children_unlike(other, root).map(|(_, index)| index)).collect()
+    }
+}
+
+impl<R: Rules> Clone for Tree<R> {
+    fn clone(&self) -> Self {
+        Tree { root: self.root, top: self.top.clone(), store: self.store.clone() }
+    }
+}
+
+/// It compares every node and leaf, and not only the roots.
+impl<R: Rules> PartialEq for Tree<R> {
+    fn eq(&self, other: &Self) -> bool {
+        let is_same = |root| {
+            let [ours, theirs] = [self, other].map(|tree| tree.tile(root));
+            ours.nodes == theirs.nodes && ours.leaves == theirs.leaves
+        };
+        self.root == other.root && self.tiles_unlike(&Self::empty()).into_par_iter().all(is_same)
+    }
+}
