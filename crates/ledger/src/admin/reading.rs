@@ -99,8 +99,7 @@ impl Reading {
         let positions = BTreeSet::from_iter(self.pool.entries.keys().map(|mark| mark.position).chain(pack_ends));
         let (mut holes, mut lost_packs) = (BTreeSet::new(), Vec::new());
         for position in positions.into_iter().rev() {
-            let (first, last) = (Mark { position, hash: [0; 32] }, Mark { position, hash: [0xff; 32] });
-            let mut marks = Vec::from_iter(self.pool.entries.range(first..=last).map(|(&mark, _)| mark));
+            let mut marks = Vec::from_iter(self.marks_at(position));
             let mut packed = None;
             if position.ends_a_pack(pack_entries) {
                 packed = self.pool.pack(position.pack(pack_entries)).await?.last().map(|entry| entry.mark);
@@ -151,13 +150,18 @@ impl Reading {
         Ok(false)
     }
 
+    fn marks_at(&self, position: Position) -> impl Iterator<Item = Mark> {
+        let (first, last) = (Mark { position, hash: [0; 32] }, Mark { position, hash: [0xff; 32] });
+        self.pool.entries.range(first..=last).map(|(&mark, _)| mark)
+    }
+
     /// The entry, and those before it as far as the pool shows them.
     fn ancestors(&self, mark: Mark) -> impl Iterator<Item = Mark> {
         std::iter::successors(Some(mark), |mark| self.pool.entries.get(mark)?.parent)
     }
 
     /// An entry that may never have been confirmed may be a loser, whose ids clients know as other batches'. So such an entry is
-    /// kept only if it tells clients nothing.
+    /// kept only if it tells clients nothing, and no confirmed entry has its slot.
     fn may_keep(&self, chain: &Chain, confirmed: &BTreeSet<Mark>) -> bool {
         let is_confirmed = |mark: &Mark| {
             confirmed.contains(mark) || chain.tip.needs.is_met_by(self.holders.get(mark).copied().unwrap_or_default())
@@ -165,7 +169,10 @@ impl Reading {
         let tells_nothing =
             |edit: &Edit| matches!(edit, Edit::Note | Edit::Term { .. } | Edit::Gap(_) | Edit::Start { .. });
         let mut unconfirmed = chain.entries.iter().rev().take_while(|entry| !is_confirmed(&entry.mark));
-        unconfirmed.all(|entry| entry.edits().iter().all(tells_nothing))
+        unconfirmed.all(|entry| {
+            entry.edits().iter().all(tells_nothing)
+                && !self.marks_at(entry.position()).any(|rival| is_confirmed(&rival))
+        })
     }
 
     async fn refuse_conflict(&self, chain: &Chain, confirmed: &BTreeSet<Mark>) -> Result<()> {

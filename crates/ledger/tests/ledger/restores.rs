@@ -240,3 +240,21 @@ async fn no_client_hears_of_a_loss_whose_proof_the_restore_has() {
     assert_eq!(repeat, Ok(Accepted::Repeat(3)));
     assert_eq!(outcome(&view, 3).await, Some(Outcome::Proof(proof(3))));
 }
+
+/// The archive has forgotten a batch that every mirror has, and has taken two bidders' entries in its place.
+#[tokio::test(start_paused = true)]
+async fn a_restore_keeps_what_most_mirrors_hold_over_a_longer_run_of_losers() {
+    let (rig, term) = Rig::led(3).await;
+    rig.whole().await;
+    let before = rig.snapshots();
+    assert_eq!(save(&term, "one").await, Ok(Accepted::New(1)));
+    rig.stop_all();
+    let mut copies = rig.snapshots();
+    rig.put_back(&before);
+    rig.start_all();
+    let _losers = (rig.lead(1).await, rig.ledger(1).bid().await.unwrap());
+    copies[0] = rig.archive.snapshot();
+    rig.put_back(&copies);
+    let term = rig.restore(&[], wishes(1, Some(Waiting::Prove))).await.unwrap();
+    assert!(term.view().body(QUEUE, 1).await == Ok(("one".into(), SEED)));
+}
