@@ -6,6 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use tutti_records::digest;
 use tutti_store::{Fault, Store};
 
 use super::reach::{attested, for_writing};
@@ -29,6 +30,7 @@ pub async fn mend(copies: &Copies) -> Result<()> {
             let (survey, chain) = attested(&copies, &log).await?;
             let copying = Copying::new(&chain, &survey.sources, target);
             copying.heading().await?;
+            rewrite_set_aside(&*copying.target).await?;
             copying.last_pack(Check::Contents).await?;
             // A body that no copy gives may just have got its outcome. The status tells.
             match copying.everything(Check::Names).await? {
@@ -39,6 +41,20 @@ pub async fn mend(copies: &Copies) -> Result<()> {
         result = result.and(mending.await.map_err(|error: Error| error.of(&name)));
     }
     result
+}
+
+/// No copy can mend what was set aside. Members would count such an object as lacking for ever, unless it is written again.
+async fn rewrite_set_aside(store: &dyn Store) -> Result<(), Fault> {
+    for name in store.list(SET_ASIDE).await? {
+        let bytes = match store.get(&name).await {
+            Err(Fault::Damaged) => Some(Bytes::new()),
+            bytes => bytes?,
+        };
+        if let Some(bytes) = bytes.filter(|bytes| !name.ends_with(&hex::encode(&digest(bytes)[..8]))) {
+            store.put(&name, bytes).await?;
+        }
+    }
+    Ok(())
 }
 
 /// A copy that does not list its damaged objects. Whatever goes by a listing then takes those for missing.

@@ -170,3 +170,20 @@ async fn an_audit_finds_each_damaged_object_that_a_copy_needs_and_a_mend_cures_a
         assert!(needed.iter().all(|name| disk.snapshot()[name] == sound[copy][name]));
     }
 }
+
+/// Members count an object as lacking until it is written again, whether or not the ledger has any use for it.
+#[tokio::test(start_paused = true)]
+async fn a_mend_writes_again_what_was_set_aside_and_has_been_damaged_since() {
+    let rig = used_ledger(1).await;
+    rig.archive.ruin(&rig.archive.names("packs/")[0]);
+    admin::mend(&rig.stopped_copies().await).await.unwrap();
+    let aside = rig.archive.names("set-aside/").remove(0);
+    rig.archive.spoil(|kind, name| (kind == Kind::Write && name.contains("set-aside/")).then_some(Spoil::Garble));
+    for is_damaged in [false, true] {
+        if is_damaged {
+            rig.archive.flip(&aside, 0);
+        }
+        admin::mend(&rig.stopped_copies().await).await.unwrap();
+        assert_eq!(rig.archive.snapshot()[&aside] == "garbled", is_damaged);
+    }
+}
