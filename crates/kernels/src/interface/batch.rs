@@ -49,9 +49,9 @@ impl Addition {
     /// Does the addition to a target that is empty.
     #[inline(always)]
     pub(crate) fn copy<G: Stored>(self, bases: &[G::Point], target: &mut G::Point) {
-        *target = bases[self.source()];
-        let y = &mut target.as_mut()[1];
-        *y = G::BaseField::from_words(*y).negated_if(self.subtracts()).words();
+        let base = bases[self.source()].as_ref();
+        let y = G::BaseField::from_words(base[1]).negated_if(self.subtracts()).words();
+        target.as_mut().copy_from_slice(&[base[0], y]);
     }
 }
 

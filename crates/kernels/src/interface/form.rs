@@ -7,8 +7,11 @@ use ark_ec::short_weierstrass::Affine;
 
 use super::Kernels;
 use super::batch::{Addition, Ahead, Batch, LANES, reduce, scratch};
-use crate::buffer::{Buffer, Line};
+use crate::buffer::{Buffer, Line, prefetch_soon};
 use crate::element::stored::Stored;
+
+/// The points of a copy are asked for this many copies before it is made.
+const COPIES_AHEAD: usize = 16;
 
 /// Another form for the points of `G`, in as many bytes.
 pub trait Form<G: Stored>: Sync {
@@ -79,13 +82,24 @@ impl<G: Stored> Adder<G> {
         }
     }
 
-    /// Does an addition to a target that is empty.
-    #[inline(always)]
-    pub(crate) fn copy(&self, addition: Addition, bases: &[G::Point], target: &mut G::Point) {
-        let Some(form) = self.form else { return addition.copy::<G>(bases, target) };
-        *target = bases[addition.source()];
-        if addition.subtracts() {
-            form.negate(target);
+    /// Does additions to targets that are empty.
+    pub(crate) fn copy_all(&self, additions: &[Addition], bases: &[G::Point], sums: &mut [G::Point]) {
+        for turn in 0..additions.len() + COPIES_AHEAD {
+            if let Some(later) = additions.get(turn) {
+                prefetch_soon(&bases[later.source()]);
+                prefetch_soon(&sums[later.target()]);
+            }
+            let Some(addition) = turn.checked_sub(COPIES_AHEAD).map(|index| additions[index]) else { continue };
+            let target = &mut sums[addition.target()];
+            match self.form {
+                None => addition.copy::<G>(bases, target),
+                Some(form) => {
+                    *target = bases[addition.source()];
+                    if addition.subtracts() {
+                        form.negate(target);
+                    }
+                }
+            }
         }
     }
 
