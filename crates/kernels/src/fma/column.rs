@@ -10,6 +10,7 @@
 
 use super::limb::{EXACT_MAX, Limb, ROUNDER, ROUNDER_REACH, power_of_half, power_of_two};
 use super::modulus::limb_bits;
+use super::operand::Operand;
 use super::vector::Vector;
 
 /// The reach of an accumulator that products leave free, for the small carries out of the low halves.
@@ -100,7 +101,12 @@ impl<V: Vector, const N: usize> Column<V, N> {
     }
 
     #[inline(always)]
-    pub(super) fn add_product(&mut self, a: Limb<V>, b: Limb<V>) {
+    pub(super) fn add_product(&mut self, a: impl Operand<V>, b: impl Operand<V>) {
+        self.add_halves(a.read(), b.read(), b.read());
+    }
+
+    #[inline(always)]
+    fn add_halves(&mut self, a: Limb<V>, b: Limb<V>, b_again: Limb<V>) {
         let reach = Self::high_size(a.size(), b.size());
         // Taking turns fills both evenly, and halves the chain of FMAs that wait for each other.
         if self.second.reach < self.first.reach {
@@ -110,7 +116,7 @@ impl<V: Vector, const N: usize> Column<V, N> {
             *self = Self { carry: self.high_sum(), low: self.low, low_size: self.low_size, ..Self::new() };
         }
         let minus_high = self.first.move_to(a.lanes.mul_add(b.lanes, self.first.lanes), reach);
-        self.add_low(a.lanes.mul_add(b.lanes, minus_high), Self::BALANCED);
+        self.add_low(a.lanes.mul_add(b_again.lanes, minus_high), Self::BALANCED);
     }
 
     /// Takes the carry from the column before. Gives the sum's balanced limb, and the carry to the next.

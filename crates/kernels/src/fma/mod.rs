@@ -14,6 +14,7 @@ mod formula;
 mod limb;
 mod modulus;
 mod ntt;
+mod operand;
 #[cfg(target_arch = "x86_64")]
 pub(crate) mod pairs;
 mod points;

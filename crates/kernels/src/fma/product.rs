@@ -9,6 +9,7 @@ use super::column::{Carry, Column};
 use super::field::{Lanes, REDUCED};
 use super::limb::Limb;
 use super::modulus::Modulus;
+use super::operand::Constant;
 use super::vector::{Vector, unroll};
 
 /// The terms of a long multiplication of `N` limbs. They have fewer than `STEPS + N` columns.
@@ -147,11 +148,12 @@ impl<V: Vector, F: Modulus<N>, const N: usize> Lanes<V, F, N> {
     #[inline(always)]
     fn add_multiples<T: Terms<V, N>, const K: usize>(&self, column: &mut Column<V, N>) {
         let jumps = const { jumps(T::STEPS) };
+        let (p_lanes, jump_lanes) = const { (&Constant::all(F::P, 1), &Constant::table(F::JUMPS)) };
         unroll!(i in 0..self::jumps(T::STEPS) => if const { self::jumps(T::STEPS) <= K && K < self::jumps(T::STEPS) + N } {
-            column.add_product(self.0[i], Limb::constant(F::JUMPS[jumps - i][K - jumps]));
+            column.add_product(self.0[i], &jump_lanes[jumps - i][K - jumps]);
         });
         unroll!(i in 0..T::STEPS => if const { self::jumps(T::STEPS) <= i && i < K && K < i + N } {
-            column.add_product(self.0[i], Limb::constant(F::P[K - i]));
+            column.add_product(self.0[i], &p_lanes[K - i]);
         });
     }
 

@@ -74,29 +74,35 @@ fn load<V: Vector>(sums: &[Point], sources: &[Point], additions: &[Addition], sl
                 unroll!(lane in 0..V::LANES => prefetch_soon(sums.as_ptr().wrapping_add(later[lane].target())));
                 unroll!(lane in 0..V::LANES => prefetch_soon(sources.as_ptr().wrapping_add(later[lane].source())));
             }
-            let [x1, y1] = load_points::<V>(|lane| &sums[additions[lane].target()]);
-            let [x2, y2] = load_points::<V>(|lane| &sources[additions[lane].source()]);
+            let (mut firsts, mut seconds) = const { ([&[[0; 6]; 2]; LANES], [&[[0; 6]; 2]; LANES]) };
+            unroll!(lane in 0..V::LANES => {
+                (firsts[lane], seconds[lane]) = (&sums[additions[lane].target()], &sources[additions[lane].source()]);
+            });
+            // Each coordinate is put away before the next is loaded, which spares registers.
+            let x1 = load_coordinate::<V>(&firsts, 0);
+            slot.x1 = x1.keep(COORDINATE);
+            slot.dx = x1.minus(load_coordinate(&seconds, 0)).carry().keep(DIFFERENCE);
+            let y1 = load_coordinate::<V>(&firsts, 1);
+            slot.y1 = y1.keep(COORDINATE);
+            let y2 = load_coordinate::<V>(&seconds, 1);
+            let signs: V = bytemuck::pod_read_unaligned(bytemuck::must_cast_slice(additions));
+            let signs = Limb::within(signs.and(V::splat(-0.0)).or(V::splat(1.0)), 1);
+            slot.rise = y2.scale_add(-signs, y1).carry().keep(DIFFERENCE);
             // The square of an integer is below one only if it is zero, however it is rounded.
             let lowest = y1.0[0][0].lanes.mul(y2.0[0][0].lanes);
             if lowest.mul_add(lowest, V::splat(-1.0)).any_negative() {
                 return false;
             }
-            let signs: V = bytemuck::pod_read_unaligned(bytemuck::must_cast_slice(additions));
-            let signs = Limb::within(signs.and(V::splat(-0.0)).or(V::splat(1.0)), 1);
-            slot.x1 = x1.keep(COORDINATE);
-            slot.y1 = y1.keep(COORDINATE);
-            slot.dx = x1.minus(x2).carry().keep(DIFFERENCE);
-            slot.rise = y2.scale_add(-signs, y1).carry().keep(DIFFERENCE);
         }
         true
     })
 }
 
+/// x, or y if `which` is 1, of each lane's point.
 #[inline(always)]
-fn load_points<'a, V: Vector>(point: impl Fn(usize) -> &'a Point) -> [Pair<V>; 2] {
+fn load_coordinate<V: Vector>(points: &[&Point; LANES], which: usize) -> Pair<V> {
     // SAFETY: each address is that of a coordinate of six words.
-    let [x, y] = unsafe { [words::load(|lane| point(lane)[0].as_ptr()), words::load(|lane| point(lane)[1].as_ptr())] };
-    [Pair::from_words(x), Pair::from_words(y)]
+    Pair::from_words(unsafe { words::load(|lane| points[lane][which].as_ptr()) })
 }
 
 /// A vector of elements for each chain. The last element fills the lanes that are left.

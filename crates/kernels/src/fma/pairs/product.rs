@@ -6,7 +6,15 @@ use super::constants::{A, B, INVERSES, JUMPS, T};
 use super::field::Pair;
 use crate::fma::column::{Carry, Column};
 use crate::fma::limb::Limb;
+use crate::fma::operand::{Constant, Operand};
 use crate::fma::vector::{Vector, unroll};
+
+const A_LANES: &[Constant; 4] = &Constant::all(A, 1);
+const B_LANES: &[Constant; 4] = &Constant::all(B, 1);
+const T_LANES: &[Constant; 4] = &Constant::all(T, 1);
+const MINUS_T_LANES: &[Constant; 4] = &Constant::all(T, -1);
+const JUMP_LANES: &[[[Constant; 4]; 3]; 3] =
+    &[Constant::table(JUMPS[0]), Constant::table(JUMPS[1]), Constant::table(JUMPS[2])];
 
 /// The terms of a product: those that both halves have, and then each half's own.
 trait Terms<V>: Copy {
@@ -46,14 +54,14 @@ impl<V: Vector, const STEPS: usize> Terms<V> for Product<'_, V, STEPS> {
     #[inline(always)]
     fn common<const K: usize>(self, column: &mut Column<V, 4>) {
         unroll!(i in 0..4 => if const { i % STEPS <= K && K < i % STEPS + 4 } {
-            column.add_product(self.0[1][i], self.1[i / STEPS][2][K - i % STEPS]);
+            column.add_product(self.0[1][i], &self.1[i / STEPS][2][K - i % STEPS]);
         });
     }
 
     #[inline(always)]
     fn own<const K: usize>(self, half: usize, column: &mut Column<V, 4>) {
         unroll!(i in 0..4 => if const { i % STEPS <= K && K < i % STEPS + 4 } {
-            column.add_product(self.0[2 - 2 * half][i], self.1[i / STEPS][half][K - i % STEPS]);
+            column.add_product(&self.0[2 - 2 * half][i], &self.1[i / STEPS][half][K - i % STEPS]);
         });
     }
 }
@@ -71,7 +79,7 @@ impl<V: Vector> Terms<V> for Square<'_, V> {
     #[inline(always)]
     fn own<const K: usize>(self, half: usize, column: &mut Column<V, 4>) {
         unroll!(i in 0..4 => if const { i <= K && K < i + 4 } {
-            column.add_product(self.0.0[half][i], self.1.0[half][K - i]);
+            column.add_product(&self.0.0[half][i], &self.1.0[half][K - i]);
         });
     }
 }
@@ -80,7 +88,8 @@ impl<V: Vector> Terms<V> for Square<'_, V> {
 #[inline(always)]
 fn add_jumps<V: Vector, S: Terms<V>, const K: usize>(limbs: &[Limb<V>; 4], part: usize, column: &mut Column<V, 4>) {
     unroll!(i in 0..S::STEPS - 1 => if const { K + 1 >= S::STEPS } {
-        column.add_product(limbs[i], Limb::constant(JUMPS[S::STEPS - 2 - i][part][K + 1 - S::STEPS]));
+        let limb = if const { S::STEPS > 2 } { (&limbs[i]).read() } else { limbs[i] };
+        column.add_product(limb, &JUMP_LANES[S::STEPS - 2 - i][part][K + 1 - S::STEPS]);
     });
 }
 
@@ -105,18 +114,18 @@ impl<V: Vector> Pair<V> {
                 jumped[2][k] = jumped[0][k] - jumped[1][k];
             } else if const { k < S::STEPS } {
                 m[0] = first.low_product(carries[0], INVERSES[0]) + second.low_product(carries[1], INVERSES[1]);
-                first.add_product(m[0], Limb::constant(A[0]));
-                second.add_product(m[0], Limb::constant(T[0]));
+                first.add_product(m[0], &A_LANES[0]);
+                second.add_product(m[0], &T_LANES[0]);
                 (m[1], carries[0]) = first.clear(Carry::ZERO, -T[0], INVERSES[2]);
                 carries[1] = second.cleared_by(m[1], B[0]);
             } else {
                 let j = k + 1 - S::STEPS;
-                first.add_product(m[0], Limb::constant(A[j]));
+                first.add_product(m[0], &A_LANES[j]);
                 if const { k == S::STEPS } {
-                    second.add_product(m[0], Limb::constant(T[1]));
-                    first.add_product(m[1], Limb::constant(-T[1]));
+                    second.add_product(m[0], &T_LANES[1]);
+                    first.add_product(m[1], &MINUS_T_LANES[1]);
                 }
-                second.add_product(m[1], Limb::constant(B[j]));
+                second.add_product(m[1], &B_LANES[j]);
                 (result.0[0][j - 1], carries[0]) = first.finish(carries[0]);
                 (result.0[1][j - 1], carries[1]) = second.finish(carries[1]);
             }

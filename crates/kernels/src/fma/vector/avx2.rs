@@ -29,6 +29,8 @@ impl<T, Work: FnOnce() -> T> WithAvx2<T> for Work {
 impl Vector for Avx2 {
     type Interleaved = Pair<Self>;
 
+    const HAS_FEW_REGISTERS: bool = true;
+
     fn available() -> bool {
         is_x86_feature_detected!("avx2") && is_x86_feature_detected!("fma")
     }

@@ -22,6 +22,10 @@ pub(crate) trait Vector: Pod + Send + Sync {
     /// How many lanes there are. It divides 8.
     const LANES: usize = size_of::<Self>() / 8;
 
+    /// Whether [factors](super::operand) are better read from memory than kept in registers. Two vectors in lockstep
+    /// share each constant that is loaded, and are slower if they read it.
+    const HAS_FEW_REGISTERS: bool = false;
+
     /// Whether this processor has the instructions.
     fn available() -> bool;
 
