@@ -12,7 +12,7 @@ use ark_ec::PrimeGroup;
 use ark_ff::{BigInt, BigInteger, PrimeField, UniformRand};
 use blst::{MultiPoint, blst_fp, blst_p1, blst_p1_affine};
 use rustix::time::{ClockId, clock_gettime};
-use tutti_kernels::{Backend, Bases, Shifting, dot};
+use tutti_kernels::{Backend, Bases, PreparedBases, Shifting, dot};
 
 const REPEATS: usize = 5;
 
@@ -41,14 +41,20 @@ fn compare(len: usize) {
     let (logarithms, scalars) = (&random(), &random());
     let expected = G1Projective::generator() * dot(logarithms, scalars);
     let bases = &Bases::<g1::Config>::multiples_of_generator(logarithms);
-    let shifted = &Shifting::new(len, usize::MAX).advance(bases, len).ok().expect("all points were shifted");
     let points = Vec::from_iter((0..len).map(|index| to_blst(bases.point(index))));
     let bytes = Vec::from_iter(scalars.iter().flat_map(|scalar| scalar.into_bigint().to_bytes_le()));
 
     let mut rivals = vec![Rival::new("blst".into(), || from_blst(points.mult(&bytes, Fr::MODULUS_BIT_SIZE as usize)))];
     for backend in Backend::available() {
-        rivals.push(Rival::new(format!("Tutti, {backend}"), || backend.run(1, || bases.msm(scalars))));
-        rivals.push(Rival::new(format!("Tutti, {backend}, all copies"), || backend.run(1, || shifted.msm(scalars))));
+        // Each backend has its own form for the points.
+        let (bases, shifted) = backend.run(1, || {
+            let bases = PreparedBases::from(Bases::<g1::Config>::multiples_of_generator(logarithms));
+            let shifted = Shifting::new(len, usize::MAX).advance(&bases, len).ok().expect("all points were shifted");
+            (bases, shifted)
+        });
+        rivals.push(Rival::new(format!("Tutti, {backend}"), move || backend.run(1, || bases.msm(scalars))));
+        rivals
+            .push(Rival::new(format!("Tutti, {backend}, all copies"), move || backend.run(1, || shifted.msm(scalars))));
     }
     for _ in 0..REPEATS {
         for Rival { name, msm, times } in &mut rivals {

@@ -10,7 +10,8 @@ use ark_std::rand::{Rng, SeedableRng};
 use divan::Bencher;
 use divan::counter::ItemsCount;
 use tutti_kernels::{
-    Backend, Bases, Column, Domain, Formula, Scalar, Secret, Shifting, batch_invert, divide_by_linear, running_product,
+    Backend, Bases, Column, Domain, Formula, PreparedBases, Scalar, Secret, Shifting, batch_invert, divide_by_linear,
+    running_product,
 };
 
 fn main() {
@@ -40,7 +41,7 @@ macro_rules! benchmarks {
             fn prepare<$F: Scalar>($rows: usize) -> impl FnMut() + Send $body
             let rows = 1usize << setting("ROWS_LOG2", 18);
             let pool = backend.pool(setting("THREADS", 1));
-            let mut kernel = prepare::<C::Scalar>(rows);
+            let mut kernel = pool.install(|| prepare::<C::Scalar>(rows));
             pool.install(&mut kernel);
             bencher.counter(ItemsCount::new(rows)).bench_local(|| pool.install(&mut kernel));
         }
@@ -55,6 +56,12 @@ benchmarks! {
 
     fn msm<F>(rows) {
         msm_of(random::<F>(rows, 1))
+    }
+
+    fn msm_with_copies<F>(rows) {
+        let (bases, scalars) = (Bases::multiples_of_generator(&random::<F>(rows, 0)).into(), random::<F>(rows, 1));
+        let shifted = Shifting::<F::Group>::new(rows, 16).advance(&bases, rows).ok().expect("every point was asked for");
+        move || _ = divan::black_box(shifted.msm(&scalars))
     }
 
     fn msm_of_32_bit_values<F>(rows) {
@@ -85,8 +92,8 @@ benchmarks! {
     }
 
     fn shift_a_64th<F>(rows) {
-        let points = Bases::<F::Group>::multiples_of_generator(&random::<F>(rows / 64, 0));
-        move || drop(Shifting::new(rows / 64, 4).advance(&points, usize::MAX))
+        let points = Bases::<F::Group>::multiples_of_generator(&random::<F>(rows / 64, 0)).into();
+        move || drop(Shifting::<F::Group>::new(rows / 64, 4).advance(&points, usize::MAX))
     }
 
     fn ntt<F>(rows) {
@@ -135,7 +142,7 @@ benchmarks! {
 }
 
 fn msm_of<F: Scalar>(scalars: Vec<F>) -> impl FnMut() + Send {
-    let bases = Bases::<F::Group>::multiples_of_generator(&random(scalars.len(), 0));
+    let bases = PreparedBases::from(Bases::<F::Group>::multiples_of_generator(&random(scalars.len(), 0)));
     move || _ = divan::black_box(bases.msm(&scalars))
 }
 

@@ -189,10 +189,14 @@ macro_rules! supported_curve {
 supported_curve!(ark_bn254);
 supported_curve!(
     ark_bls12_381,
-    // Pairs would serve any vector of doubles, but only AVX2 has been timed, and each takes time to compile: journal/pairs.md.
+    // Pairs would serve NEON too, but it has never been timed: journal/pairs.md.
     #[cfg(target_arch = "x86_64")]
     fn own_form(backend: Backend) -> Option<&'static dyn Form<Self>> {
-        Some(Fma::<Avx2>::detect().filter(|_| backend == Backend::Avx2)?)
+        match backend {
+            Backend::Avx2 => Some(Fma::<Avx2>::detect()?),
+            Backend::Avx512 => Some(Fma::<Avx512>::detect()?),
+            Backend::Portable | Backend::Neon | Backend::Ifma => None,
+        }
     }
 );
 

@@ -6,7 +6,7 @@ use ark_ff::{AdditiveGroup, Field, PrimeField, UniformRand};
 use ark_std::rand::Rng;
 use ark_std::rand::seq::SliceRandom;
 use ark_std::test_rng;
-use tutti_kernels::{Backend, Bases, Group, ShiftedBases, Shifting};
+use tutti_kernels::{Backend, Bases, Group, PreparedBases, ShiftedBases, Shifting};
 
 type Bn254 = ark_bn254::g1::Config;
 type Bls12_381 = ark_bls12_381::g1::Config;
@@ -57,8 +57,14 @@ fn on_every_backend(threads: &[usize], check: impl Fn(&str) + Sync) {
     }
 }
 
+/// A copy, in the current backend's form.
+fn prepared<G: Group>(bases: &Bases<G>) -> PreparedBases<G> {
+    Bases::read(bases.len(), &bytes(bases)[..]).unwrap().into()
+}
+
 /// Shifts the bases in parts, with each backend making one in turn.
 fn shifted<G: Group>(bases: &Bases<G>, copies_max: usize) -> ShiftedBases<G> {
+    let bases = &prepared(bases);
     let mut shifting = Shifting::new(bases.len(), copies_max);
     for (backend, share) in Backend::available().iter().rev().zip(0..).map(|(backend, k)| (backend, 1 + 20 * k)).cycle()
     {
@@ -73,17 +79,16 @@ fn shifted<G: Group>(bases: &Bases<G>, copies_max: usize) -> ShiftedBases<G> {
 fn sums_are_right<G: Group>(len: usize, kinds_of_bases: usize, threads: &[usize]) {
     for (bases_kind, logarithms) in logarithms::<G::ScalarField>(len).into_iter().take(kinds_of_bases) {
         let bases = Bases::<G>::multiples_of_generator(&logarithms);
-        let tables = || [1, 4, 64].map(|copies_max| shifted(&bases, copies_max));
-        // A table that AVX2 begins may have its points in another form.
-        let of_avx2 = Backend::available().contains(&Backend::Avx2).then(|| Backend::Avx2.run(1, tables));
-        let stored = Backend::Portable.run(1, tables);
+        let tables = || (prepared(&bases), [1, 4, 64].map(|copies_max| shifted(&bases, copies_max)));
+        // A backend may hold its tables' points in a form of its own.
+        let tables = Vec::from_iter(Backend::available().iter().map(|&backend| (backend, backend.run(1, tables))));
         for (kind, scalars) in skewed::<G::ScalarField>(len) {
             let expected = G::GENERATOR * scalars.iter().zip(&logarithms).map(|(a, b)| *a * b).sum::<G::ScalarField>();
             on_every_backend(threads, |how| {
-                let shifted = of_avx2.as_ref().filter(|_| Backend::current() == Backend::Avx2).unwrap_or(&stored);
-                let sums =
-                    [bases.msm(&scalars), shifted[0].msm(&scalars), shifted[1].msm(&scalars), shifted[2].msm(&scalars)];
-                assert_eq!(sums, [expected; 4], "{len} {kind} scalars, {bases_kind} bases, {how}");
+                let (_, (prepared, shifted)) = tables.iter().find(|(maker, _)| *maker == Backend::current()).unwrap();
+                let sums = [bases.msm(&scalars), prepared.msm(&scalars)].into_iter();
+                let sums = Vec::from_iter(sums.chain(shifted.iter().map(|table| table.msm(&scalars))));
+                assert_eq!(sums, [expected; 5], "{len} {kind} scalars, {bases_kind} bases, {how}");
             });
         }
     }
@@ -137,12 +142,16 @@ fn sets_add_up<G: Group>(len: usize) {
     for (kind, logarithms) in logarithms::<G::ScalarField>(len) {
         let bases = Bases::<G>::multiples_of_generator(&logarithms);
         let mut set = |_| Vec::from_iter((0..rng.gen_range(1..5)).map(|_| rng.gen_range(0..len as u32)));
-        let sets: Vec<_> = (0..bases.sums_max()).map(&mut set).collect();
+        let sets: Vec<_> = (0..prepared(&bases).sums_max()).map(&mut set).collect();
         let ends = sets.iter().scan(0, |end, set| Some(*end + set.len() as u32).inspect(|&next| *end = next));
         let bounds: Vec<_> = [0].into_iter().chain(ends).collect();
         let sums: Vec<_> = sets.iter().map(|set| set.iter().map(|&k| logarithms[k as usize]).sum()).collect();
         let expected = bytes(&Bases::<G>::multiples_of_generator(&sums));
-        on_every_backend(&[2], |how| assert!(bytes(&bases.sums(&bounds, &sets.concat())) == expected, "{kind}, {how}"));
+        on_every_backend(&[2], |how| {
+            let mut written = Vec::new();
+            prepared(&bases).sums(&bounds, &sets.concat()).write(&mut written).unwrap();
+            assert!(written == expected, "{kind}, {how}");
+        });
         let shifted_sums = || shifted(&bases, 3).sums(&bounds, &sets.concat());
         let expected = G::GENERATOR * sums.iter().map(|sum| sum.square()).sum::<G::ScalarField>();
         on_every_backend(&[1], |how| assert_eq!(shifted_sums().msm(&sums), expected, "{kind}, {how}"));
@@ -171,13 +180,16 @@ fn multiples_are_right<G: Group>(len: usize) {
             assert!(written == bytes(&Bases::from_points(&expected)), "{len} {kind} scalars, {how}");
             let read = Bases::<G>::read(len, &written[..]).unwrap();
             assert!((0..len).all(|index| read.point(index) == expected[index]));
+            let mut written_again = Vec::new();
+            PreparedBases::from(read).write(&mut written_again).unwrap();
+            assert!(written_again == written, "{len} {kind} scalars, prepared by {how}");
         });
     }
 }
 
 #[test]
 fn keys_are_the_same_bytes_on_every_backend() {
-    for len in [0, 4, 100, 2100] {
+    for len in [0, 4, 100, 4200] {
         multiples_are_right::<Bn254>(len);
         multiples_are_right::<Bls12_381>(len);
     }
@@ -204,7 +216,9 @@ fn damage_is_survived<G: Group>() {
         let (len, fill) = (rng.gen_range(1..400), [0, 0xff, rng.r#gen()][rng.gen_range(0..3)]);
         damaged[start..].iter_mut().take(len).for_each(|byte| *byte = fill);
         let bases = Bases::<G>::read(40, &damaged[..]).unwrap();
-        on_every_backend(&[1], |_| _ = bases.msm(&scalars).into_affine());
+        on_every_backend(&[1], |_| {
+            _ = [bases.msm(&scalars), prepared(&bases).msm(&scalars)].map(|sum| sum.into_affine())
+        });
     }
 }
 

@@ -1,4 +1,4 @@
-//! The one form in which points are stored. Only shifted copies may have [another](crate::interface::form).
+//! The one form in which points are stored. Only prepared and shifted bases may have [another](crate::interface::form).
 
 use ark_ec::AffineRepr;
 use ark_ec::scalar_mul::glv::GLVConfig;

@@ -1,7 +1,7 @@
 //! Points in a form of a backend's own, and the adder that serves points of either form.
 //!
-//! Files and [`Bases`](crate::Bases) hold the [stored form](Stored). Shifted copies never leave their process, so they
-//! may be in whichever form adds fastest.
+//! Files and [`Bases`](crate::Bases) hold the [stored form](Stored). Prepared and shifted bases never leave their
+//! process, so they may be in whichever form adds fastest.
 
 use ark_ec::short_weierstrass::Affine;
 

@@ -1,38 +1,21 @@
 //! A vector of points to commit with.
 
 use std::io::{self, Read, Write};
-use std::ops::{Deref, Range};
+use std::ops::Range;
 
 use ark_ec::short_weierstrass::{Affine, Projective};
 use rayon::prelude::*;
 use zeroize::Zeroize;
 
 use super::multiples::Multiplier;
-use super::{msm, plain_plan, stored_adder, sums};
+use super::{msm, plain_plan, stored_adder};
 use crate::buffer::Buffer;
 use crate::interface::digits::BLOCK_LEN;
 use crate::{Column, Group, threads};
 
 /// Points of G1, laid out for the kernels. Their bytes are the same on every backend and processor.
 pub struct Bases<G: Group> {
-    pub(crate) points: Points<G>,
-}
-
-pub(crate) enum Points<G: Group> {
-    Own(Buffer<G::Point>),
-    /// So many points in a column's memory, which goes back to the pool.
-    Pooled(Column<G::ScalarField>, usize),
-}
-
-impl<G: Group> Deref for Points<G> {
-    type Target = [G::Point];
-
-    fn deref(&self) -> &[G::Point] {
-        match self {
-            Points::Own(points) => points,
-            Points::Pooled(memory, len) => bytemuck::cast_slice(&memory.bytes()[..len * size_of::<G::Point>()]),
-        }
-    }
+    pub(crate) points: Buffer<G::Point>,
 }
 
 impl<G: Group> Bases<G> {
@@ -41,7 +24,7 @@ impl<G: Group> Bases<G> {
 
     /// The generator times each scalar: the work of making a key.
     pub fn multiples_of_generator(scalars: &[G::ScalarField]) -> Self {
-        Self { points: Points::Own(Multiplier::<G>::new(scalars.len(), usize::MAX).times(scalars)) }
+        Self { points: Multiplier::<G>::new(scalars.len(), usize::MAX).times(scalars) }
     }
 
     /// Writes [`Bases::multiples_of_generator`] for `len` scalars, a part at a time, and wipes each part's scalars.
@@ -70,47 +53,25 @@ impl<G: Group> Bases<G> {
 
     /// So many points at infinity.
     pub(crate) fn zeroed(len: usize) -> Self {
-        Self { points: Points::Own(Buffer::zeroed(len)) }
+        Self { points: Buffer::zeroed(len) }
     }
 
     pub(crate) fn points_mut(&mut self) -> &mut [G::Point] {
-        match &mut self.points {
-            Points::Own(points) => points,
-            Points::Pooled(memory, len) => {
-                bytemuck::cast_slice_mut(&mut memory.bytes_mut()[..*len * Self::POINT_BYTES])
-            }
-        }
+        &mut self.points
     }
 
     /// Copies these points.
     pub fn from_points(points: &[Affine<G>]) -> Self {
         let mut stored = Buffer::zeroed(points.len());
         stored.par_iter_mut().zip(points).for_each(|(stored, point)| *stored = G::store(point));
-        Self { points: Points::Own(stored) }
+        Self { points: stored }
     }
 
     /// Reads `len` points as [`Bases::write`] wrote them. Damaged bytes give wrong sums, so check their hash.
     pub fn read(len: usize, mut reader: impl Read) -> io::Result<Self> {
         let mut points = Buffer::<G::Point>::zeroed(len);
         reader.read_exact(bytemuck::cast_slice_mut(&mut points))?;
-        Ok(Self { points: Points::Own(points) })
-    }
-
-    /// The sum of each of some small sets of these points. Set `k` has those at `members[bounds[k]..bounds[k + 1]]`.
-    ///
-    /// # Panics
-    /// If a set is empty, or there are more than [`Bases::sums_max`].
-    pub fn sums(&self, bounds: &[u32], members: &[u32]) -> Self {
-        assert!(bounds.is_sorted_by(|start, end| start < end), "no set is empty");
-        let (mut memory, len) = (Column::stale(self.len()), bounds.len().saturating_sub(1));
-        let points = bytemuck::cast_slice_mut(&mut memory.bytes_mut()[..len * Self::POINT_BYTES]);
-        sums::of_sets::<G>(&stored_adder(), &self.points, bounds, members, points);
-        Self { points: Points::Pooled(memory, len) }
-    }
-
-    /// How many sums fit in the memory of a column with a scalar for each point, which is what they are given.
-    pub fn sums_max(&self) -> usize {
-        self.len() * size_of::<G::ScalarField>() / Self::POINT_BYTES
+        Ok(Self { points })
     }
 
     /// Writes the points, and nothing else.

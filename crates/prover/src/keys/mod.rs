@@ -13,7 +13,7 @@ pub use coordinator::{CoordinatorKey, KeyError, fixed_values};
 pub use public::{FixedColumns, PublicPowers, SliceCommitments};
 use rand::TryRngCore;
 use tutti_circuit::{Shape, SliceId};
-use tutti_kernels::{Bases, Column, Domain};
+use tutti_kernels::{Bases, Column, Domain, PreparedBases};
 use tutti_verifier::VerifyingKey;
 use tutti_verifier::domain::{first_and_last, root_of_unity};
 use zeroize::{Zeroize, Zeroizing};
@@ -79,14 +79,14 @@ impl<C: Curve> Secrets<C> {
 
 /// What a worker needs to commit for one slice: `[R_i(τy)·L_j(τx)]₁` for each row `j`.
 pub struct SliceKey<C: Curve> {
-    pub(crate) bases: Bases<C::G1>,
+    pub(crate) bases: PreparedBases<C::G1>,
     pub(crate) shifted: ShiftedKey<C::G1>,
     _room: Option<Reservation>,
 }
 
 impl<C: Curve> From<Bases<C::G1>> for SliceKey<C> {
     fn from(bases: Bases<C::G1>) -> Self {
-        SliceKey { bases, shifted: ShiftedKey::default(), _room: None }
+        SliceKey { bases: bases.into(), shifted: ShiftedKey::default(), _room: None }
     }
 }
 

@@ -26,7 +26,7 @@ type Point = [[u64; 6]; 2];
 
 impl<V: Vector> Form<G1> for Fma<V> {
     fn encode(&self, stored: &Point) -> Point {
-        G1::split(stored).map(|scaled| words::encode(scaled * G1::UNSCALE))
+        G1::split(stored).map(words::encode_scaled)
     }
 
     fn decode(&self, point: &Point) -> Point {

@@ -7,7 +7,7 @@ use ruint::aliases::U192;
 
 use super::constants::{A, BIAS, BITS};
 use super::words::{decode, encode};
-use super::{Batch, G1};
+use super::{Batch, Form, G1};
 use crate::Backend;
 use crate::backend::HasKernels;
 use crate::buffer::Buffer;
@@ -25,7 +25,10 @@ fn edge(rng: &mut impl Rng) -> [u64; 6] {
 
 #[test]
 fn points_and_sums_with_extreme_limbs_are_added_in_lanes() {
-    let Some(form) = G1::own_form(Backend::Avx2) else { return };
+    [Backend::Avx2, Backend::Avx512].into_iter().filter_map(G1::own_form).for_each(check_extreme_limbs);
+}
+
+fn check_extreme_limbs(form: &dyn Form<G1>) {
     let (rng, scratch) = (&mut ark_std::test_rng(), &mut Buffer::zeroed(form.scratch_len()));
     for _ in 0..2000 {
         let [first, second] = [(); 2].map(|()| [edge(rng), edge(rng)]);

@@ -7,8 +7,10 @@ use ark_ff::{BigInt, Field, PrimeField};
 use ruint::Uint;
 use ruint::aliases::{U192, U256, U384};
 
+use super::G1;
 use super::constants::{A_WORDS, B_WORDS, BIAS, BITS, T_WORDS};
 use crate::element::coordinate::Coordinate;
+use crate::element::stored::Stored;
 use crate::fma::modulus::resize;
 
 type Wide = Uint<640, 10>;
@@ -29,6 +31,8 @@ struct Constants {
     quotients: [U256; 2],
     /// The element whose words are R.
     radix: Fq,
+    /// The same over the stored form's scale.
+    unscaled_radix: Fq,
     /// What each half's words are multiplied by, and what their biases add.
     weights: [Fq; 2],
     bias: Fq,
@@ -41,13 +45,22 @@ static CONSTANTS: LazyLock<Constants> = LazyLock::new(|| {
     let radix = Fq::new_unchecked(BigInt::one() << (4 * BITS));
     let omega = -with_words(&A_WORDS) / with_words(&T_WORDS);
     let weights = [Fq::ONE / radix, omega / radix];
-    Constants { quotients, radix, weights, bias: with_words(HALF_BIAS.as_limbs()) * (weights[0] + weights[1]) }
+    let bias = with_words(HALF_BIAS.as_limbs()) * (weights[0] + weights[1]);
+    Constants { quotients, radix, unscaled_radix: radix * G1::UNSCALE, weights, bias }
 });
 
-/// The pair nearest zero, or nearly: a quotient is off by at most p / 2^385, so each half is within 0.56 A.
 pub(super) fn encode(value: Fq) -> [u64; 6] {
+    nearest_pair((value * CONSTANTS.radix).words())
+}
+
+/// As [`encode`], for a coordinate in the stored form.
+pub(super) fn encode_scaled(scaled: Fq) -> [u64; 6] {
+    nearest_pair((scaled * CONSTANTS.unscaled_radix).words())
+}
+
+/// The pair nearest zero, or nearly: a quotient is off by at most p / 2^385, so each half is within 0.56 A.
+fn nearest_pair(words: [u64; 6]) -> [u64; 6] {
     let [a, b, t] = [A_WORDS, B_WORDS, T_WORDS].map(|words| U192::from_limbs(resize(words)));
-    let words = (value * CONSTANTS.radix).words();
     let [j, k] = CONSTANTS.quotients.map(|quotient| {
         let product: Wide = U384::from_limbs(words).widening_mul(quotient);
         U192::from_limbs_slice(&product.as_limbs()[6..9]) + U192::from(product.bit(383))

@@ -13,7 +13,7 @@ use std::ops::Range;
 
 use ark_ec::short_weierstrass::Projective;
 use tutti_circuit::{UNUSED, Variable};
-use tutti_kernels::{Bases, Column, Group, Scalar, ShiftedBases};
+use tutti_kernels::{Column, Group, PreparedBases, Scalar, ShiftedBases};
 
 use super::Slice;
 use super::basis::OnDomain;
@@ -23,7 +23,7 @@ use super::basis::OnDomain;
 pub fn commit_by_sets<G: Group>(
     slice: &Slice<G::ScalarField>,
     column: usize,
-    key: &Bases<G>,
+    key: &PreparedBases<G>,
     shifted: Option<&ShiftedBases<G>>,
 ) -> Option<Projective<G>> {
     let of_wire @ RowSets { bounds, rows } = slice.fixed.prepared.sets[column].as_ref()?;
