@@ -23,6 +23,8 @@ pub struct TaskCosets<'a, F: Scalar> {
     at_alpha: Option<&'a AtAlpha<F>>,
     /// The cached fixed polynomials.
     fixed: BTreeMap<FixedPolynomial, Arc<OnCosets<F>>>,
+    /// Those that their caches lacked. Another task may be filling them in.
+    missing: Vec<FixedPolynomial>,
     /// The run's polynomials that an earlier task left on cosets 1 to 3. Each coset is freed once it has been read.
     pub received: BTreeMap<Polynomial, (OnCosets<F>, Reservation)>,
     /// Those that this task leaves there for a later one.
@@ -52,8 +54,8 @@ impl<'a, F: Scalar> TaskCosets<'a, F> {
         z: Option<&'a OnDomain<F>>,
         at_alpha: Option<&'a AtAlpha<F>>,
     ) -> Self {
-        let (fixed, received, to_leave, fifth_powers_room, coefficients) = Default::default();
-        TaskCosets { slice, loaded, z, at_alpha, fixed, received, to_leave, fifth_powers_room, coefficients }
+        let (fixed, missing, received, to_leave, fifth_powers_room, coefficients) = Default::default();
+        TaskCosets { slice, loaded, z, at_alpha, fixed, missing, received, to_leave, fifth_powers_room, coefficients }
     }
 
     /// Takes what the caches have of the polynomials that the task will read on so many `cosets`, and says what would
@@ -68,6 +70,7 @@ impl<'a, F: Scalar> TaskCosets<'a, F> {
                     self.fixed.insert(fixed, values);
                     continue;
                 }
+                self.missing.push(fixed);
                 wishes.extend(cache.map(|cache| (Wish::Fixed(fixed), cache.worth(fixed).now())));
                 if fixed.is_linear() || fixed == FixedPolynomial::FirstRow {
                     interpolations = 1;
@@ -93,8 +96,7 @@ impl<'a, F: Scalar> TaskCosets<'a, F> {
                 }
                 Wish::Fixed(fixed) => {
                     if let Some(values) = self.cache_of(fixed).and_then(|cache| cache.fill(self.loaded, fixed)) {
-                        self.fixed.insert(fixed, values);
-                        self.coefficients.remove(&Polynomial::Fixed(fixed));
+                        self.hold(fixed, values);
                     }
                 }
                 Wish::Wire(wire) => {
@@ -103,6 +105,22 @@ impl<'a, F: Scalar> TaskCosets<'a, F> {
                 Wish::FifthPowers => self.fifth_powers_room = claim(LOW_COSETS),
             }
         }
+    }
+
+    /// Takes the missing polynomials that other tasks have cached since. Tasks that start together each fill in some,
+    /// and so share that work without waiting for each other.
+    fn look_up_again(&mut self) {
+        for polynomial in std::mem::take(&mut self.missing) {
+            match self.cache_of(polynomial).and_then(|cache| cache.get(polynomial)) {
+                Some(values) => self.hold(polynomial, values),
+                None => self.missing.push(polynomial),
+            }
+        }
+    }
+
+    fn hold(&mut self, polynomial: FixedPolynomial, values: Arc<OnCosets<F>>) {
+        self.fixed.insert(polynomial, values);
+        self.coefficients.remove(&Polynomial::Fixed(polynomial));
     }
 
     /// There is none for a polynomial that only one task will ever read.
@@ -142,6 +160,7 @@ impl<F: Scalar> Cosets<F> for TaskCosets<'_, F> {
         if let Some((to_leave, _)) = self.to_leave.get_mut(&polynomial).filter(|_| coset.index < LOW_COSETS) {
             to_leave.insert(0, values.clone());
         }
+        self.look_up_again();
         values
     }
 

@@ -220,3 +220,27 @@ impl<F: Scalar> Parts<F> {
         parts.as_ref()?.columns.get()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tutti_circuit::Circuit;
+    use tutti_circuit::random::{Params, Random};
+
+    use super::*;
+    use crate::{Bn254, Budget, Prover};
+
+    #[test]
+    fn a_task_reads_what_another_has_cached_since_it_began() {
+        let circuit = Arc::new(Random::new(Params { rows_log2: 6, slices: 1, plain: false }).unwrap());
+        let input = circuit.split(&circuit.generate(0)).unwrap().inputs.remove(0);
+        let run = Prover::<Bn254>::new(circuit, &Budget::new(1 << 30, 1)).start(0, &input).unwrap();
+        let (loaded, coset) = (&run.lease.slice, Coset::first(1)[0]);
+        let mut source = TaskCosets::new(&run.slice, loaded, None, None);
+        source.look_up(low_reads(false), LOW_COSETS);
+        assert!(!source.is_cached(FixedPolynomial::Qm));
+
+        loaded.fill_caches();
+        source.on(Polynomial::Wire(0), coset);
+        assert!(FixedPolynomial::all(false).all(|polynomial| source.is_cached(polynomial)));
+    }
+}
