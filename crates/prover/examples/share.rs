@@ -13,7 +13,7 @@ use tutti_circuit::Circuit;
 use tutti_circuit::random::{self, Random};
 use tutti_payments::{PaymentField, Payments, State, Traffic};
 use tutti_prover::bench::{Machine, Share};
-use tutti_prover::{Bls12_381, Bn254, Curve, Task};
+use tutti_prover::{Bls12_381, Bn254, Curve, Round, Task};
 
 const ACCOUNTS: u32 = 10_000;
 
@@ -56,6 +56,9 @@ struct Case {
     /// Leave out the work that a worker does only while it is idle.
     #[arg(long)]
     never_idle: bool,
+    /// Drop every run before this round, from 1 to 5, to time a stand-in that takes a slice over there.
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=5))]
+    stand_in_from: Option<u8>,
     #[arg(long, default_value_t = 3)]
     batches: u64,
 }
@@ -81,9 +84,10 @@ fn measure<C: Curve<Scalar: PaymentField>>(case: Case) {
         println!("precomputing: {:.3} s", share.precompute().as_secs_f64());
     }
     let slice_ms = |time: Duration| time.as_secs_f64() * 1e3 / f64::from(slices);
+    let stand_in_from = case.stand_in_from.map(|round| Round::ALL[usize::from(round) - 1]);
     let mut all: Vec<_> = (batches.iter())
         .map(|batch| {
-            let times = share.prove(batch).unwrap();
+            let times = share.prove_standing_in(batch, stand_in_from).unwrap();
             let tasks = times.by_task.iter().map(|(task, &time)| format!("{} {:.1}", task.name(), slice_ms(time)));
             println!("{:.3} s; ms a slice: {}", times.total().as_secs_f64(), Vec::from_iter(tasks).join(", "));
             times
