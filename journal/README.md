@@ -65,7 +65,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [A slice does less work, but shares no MSM with another](slice-speed.md) | a slice must be moved or blamed alone | a speed-up of 1.1 to 1.2 forgone |
 | [A worker's idle threads help its running tasks](many-cores.md) | cores stood idle at the end of each round | an MSM that eight threads share takes 4 to 10% more CPU |
 | [Small sets of keys stay warm beside the first](warm-sets.md) | their batches took a fifth more CPU | the first set has up to a third less room for shifted copies |
-| [With AVX2, shifted copies on BLS12-381 hold each coordinate as a pair](pairs.md) | a product of pairs takes fewer products of limbs | a second form of the field, with its own bounds |
+| [Without IFMA, keys on BLS12-381 hold each coordinate as a pair](pairs.md) | a product of pairs takes fewer products of limbs | a second form of the field, with its own bounds |
 
 | Scheduling | Because | The price |
 |---|---|---|

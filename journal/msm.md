@@ -252,6 +252,41 @@ shift and a shuffle across lanes each take slots from IFMA. So the floor is near
 | Inversion by a binary GCD in variable time, on limbs of 30 bits | Within a tenth of `ruint`, as the earlier sketch was. Inversion is still 7% of an MSM on BN254 |
 | On AVX2, one vector at a time and not two; or each pass in blocks of 64 additions | About 5% slower in the products; no difference above the noise |
 
+## The ladder limb by limb, and no streaming
+
+*2027-01-10.* MSMs are 79% of a slice on BLS12-381. Eight additions take 1,256 IFMA, which is 182 ns on Zen 5, and a term takes 15.26 additions.
+So the floor of an MSM of 2^18 points is 91 ms, and it took 145 at best and 170 to 200 on a busy host.
+
+**Two small changes give as much as a second, streamed MSM did, and they serve every MSM.** The aim was 1.08 times on a slice, and is missed.
+
+- **The ladder, limb by limb.** At eight limbs it held a rung twice, loose and rippled, and spilled about 50 vectors. Now each limb is used as soon as it is rippled.
+- **A batch's copies are fetched ahead.** A bucket's first point is only copied, but each copy waited for memory by itself, and then read its own store back. They are now listed, and made in one loop.
+
+On a busy host one MSM varies by a third from one run to the next, and turns resolve about 5%. So the rivals ran **on one core at the same time,** each on a thread
+of its own, and these are ratios of their CPU times. The quartiles then lie within 1 or 2%. Every sum was checked. The core was Zen 5's, with 2^18 random scalars.
+
+| Times as fast as `7d0ced82` | BLS12-381, 15 copies | No copies | BN254, 15 copies | In turns, five processes |
+|---|---|---|---|---|
+| The ladder alone, in turns | 1.03 (0.95 to 1.12) | 1.06 (1.00 to 1.17) | the same code | |
+| **The ladder and the copies** | **1.05, 1.06, 1.06** | **1.06, 1.09** | **1.03, 1.04** | 1.06 to 1.11 |
+| Those, and [overlapped passes](attempts/overlapped-passes.patch) | 1.03, 1.04 | 1.05 | 0.98 | 1.02 to 1.07 |
+| The ladder, and [a streamed MSM](attempts/streamed-and-sorted.patch) | 1.06, 1.06 | cannot | not built | 1.03 to 1.09 |
+| The first two, with batches of 1,536 | 1.00 | 1.04 | 1.02 | |
+
+BN254's column is the copies' gain by itself, since five limbs keep the old ladder. The first patch applies to `8d0b342f`, and the second to `7d0ced82`.
+
+**The streamed MSM** has no scheduler. It reads a transposed key in order, starts each bucket from a known point, and puts aside the terms whose bucket is busy.
+One pass ends a batch and begins the next. In turns it had measured 1.12 (1.03 to 1.30), and the ladder alone 1.05. But it needs a second form of the key, serves only dense scalars on all copies,
+and lacks threads, equal points and a bound on what it puts aside. It never has to copy a first point, and that was probably much of its lead.
+
+**Overlapped passes** keep the streamed MSM's single pass, under today's scheduler. An addition to a bucket of the batch before goes last, and spares return two batches later.
+That serves threads, any copies and equal points with no new case, and it gave the right sums on every skew that we tried. **Wrong guess: that the forward pass waits for its loads, and that
+the other pass's products would hide them.** Each step's share of the samples is its share of the instructions, loads or not. The sibling hyperthread takes half of the slots for dispatch, so time follows the instructions.
+Sorting out the late additions only adds some. Key generation did gain 1.05 to 1.09 from that loop, and the sums of sets 1.13 to 1.29.
+
+What is left is flat: the adder has 2,700 instructions for its 1,256 IFMA, inversions are 5% of an MSM, and the scheduler 3%. The second patch also has the sorted MSM
+with Eisenstein digits, which measured 1.05 (0.91 to 1.32) with the ladder.
+
 ## Rejected: sorting by bucket
 
 With the points sorted by bucket, a sum can stay in one SIMD lane from its first term to its last. Nothing is stored or loaded again in

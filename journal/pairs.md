@@ -1,11 +1,12 @@
-# BLS12-381's base field as pairs, with AVX2
+# BLS12-381's base field as pairs, without IFMA
 
-*2027-01-08.*
+*Begun on 2027-01-08, and last changed on 2027-01-10.*
 
-**With AVX2, a key's shifted copies hold each coordinate as c0 + c1·ω, where ω is a cube root of one. An MSM on them is 1.06 to 1.09 times as fast.**
-The price is a second adder for one curve and one backend. Nothing that we tried made the IFMA adder more than 2% faster.
+**Without IFMA, a worker's keys and their shifted copies hold each coordinate as c0 + c1·ω, where ω is a cube root of one. With AVX2 that makes an MSM 1.06 to 1.13 times as fast.**
+The price is a second adder for one curve. Nothing of this kind made the IFMA adder faster. At first only shifted copies took the form, and only with AVX2:
+[the last section](#the-roofline-without-ifma) has the rest.
 
-Times are CPU times of whole MSMs with random scalars, on an Emerald Rapids guest of 32 cores with a load of 70 to 190. All versions were in one program,
+Until that section, times are CPU times of whole MSMs with random scalars, on an Emerald Rapids guest of 32 cores with a load of 70 to 190. All versions were in one program,
 each thread ran them in turns, and every sum was checked. A ratio is the median over turns, with quartiles in brackets. The old code against itself gave
 1.00 (0.96 to 1.08). **Nothing was timed on AMD, and no whole slice was timed.**
 
@@ -25,8 +26,7 @@ and a reduction by those multiples is short. `kernels/src/fma/pairs` has the for
 | Pairs, counted in the sketch | 2,625 | 5,072 |
 
 - **Limbs have 49 bits.** With 48, R is hardly larger than a half, and products grow without bound.
-- **Only shifted copies take the form.** They never leave the process, so key files keep their bytes. A point is still 96 bytes.
-  A worker with no room for copies gains nothing.
+- **Only points that never leave the process take the form,** so key files keep their bytes. A point is still 96 bytes.
 - **Equal, opposite and infinite points** send their batch back through the stored form, and so to the portable adder.
 - **The older adder's two passes now share one loop.** That leaves four large functions fewer to compile, against the four that pairs add.
   Built once side by side, the crate took 303 s of CPU before and 306 after.
@@ -67,7 +67,60 @@ now cost a whole addition, which is 2.5% more of them by count.
 **A rung** is a shared factor, reduced once for both of its products. Taller rungs probably do gain 1 to 2% with IFMA on this Xeon. They trade carries for more IFMA,
 though, and IFMA is what Zen 5 is short of. Time them there before taking them.
 
-## What is left
+## The roofline without IFMA
 
-- Pairs are written for any vector of doubles. AVX-512F and NEON need only `own_form` in `backend.rs`, the module's `cfg`, and a measurement.
-- Keys with no copies could be converted when they are read, if the other readers of `Bases` learnt the form.
+*2027-01-10.* On fleets of Zen 3, a slice of 2^18 rows took 9 to 11 s, against about 2.4 with IFMA. These are CPU ms on one core of a busy Zen 5 guest, with each backend forced, before this section's changes.
+
+| 2^18 rows on BLS12-381 | `ifma` | `avx512` | `avx2` | `portable` |
+|---|---|---|---|---|
+| An MSM with 15 copies | 170 | 320 to 370 | 600 to 655 | not run |
+| An MSM with none | 180 to 215 | 450 | 720 to 825 | 2,440 |
+| An NTT on a coset | 5.4 | 12 | 24 to 29 | 87 |
+| A gate's formula | 6.2 | 15 to 17 | 28 to 34 | 97 |
+
+No kernel stands out: each is about four times as slow with AVX2. A slice of hashes took 7.0 s with its copies, of which MSMs were 76%, and the witness 1.4%.
+
+Zen 3 and Zen 5 each do two FMAs and two additions a cycle, on four doubles. A vector of additions has 2,750 such operations, in 5,700 instructions, and an MSM has a million vectors.
+
+| An MSM with AVX2, at 3.5 GHz | ms |
+|---|---|
+| The floor of the ports | 200 |
+| The same operations at the rate of a loop written by hand, with one factor in memory; with both | 260; 360 |
+| The adder on points in the cache: best; median | 425; 600 |
+| A real MSM, with copies; without | 600; 720 |
+
+So by count a slice's floor is about 2.2 s, and it took three times that, where IFMA takes 1.8 times its floor. **The worst gap was that a worker with no copies had no pairs either.**
+That is every stand-in. It is also every busy worker, since a key's copies take 15 to 20 s of an idle core with AVX2.
+
+| Times as fast, each by itself | Zen 5, forced | Zen 3, all 32 cores busy; three runs |
+|---|---|---|
+| Factors read from memory, and coordinates loaded one at a time: an MSM with copies | 1.07 | 1.08, 1.05, 1.10 |
+| That, and **keys held as pairs**: an MSM with no copies | 1.13 | **1.20, 1.24, 1.18** |
+| The prime's limbs read from memory: an NTT | 1.03 | 1.01, 1.02, 1.01 |
+| Pairs with AVX-512F, with copies and without | 1.05, 1.06 | |
+
+The MSMs' rows include [the copies that are fetched ahead](msm.md#the-ladder-limb-by-limb-and-no-streaming), which are worth under 1% here. On Zen 5 old and new shared one core at the same time. On Zen 3 each of 32
+processes ran them in turns, and an MSM took about 1,000 ms with copies, and 1,200 without.
+
+A key is converted in place when it is loaded, on one thread, in about a tenth of an MSM's time. `PreparedBases` is the type that may be in either form, so the ceremony's `Bases` never are.
+
+### What gained nothing
+
+These ran on points in the cache, in 3,000 turns on Zen 5. [The patch](attempts/products-in-lockstep.patch) is a sketch on `8d0b342f`.
+
+| The adder, times as fast | Median | Best against best |
+|---|---|---|
+| **Factors read from memory, and coordinates loaded one at a time** | **1.09** | 1.04 |
+| The factors alone: 12% fewer instructions | 1.03 to 1.04 | 1.01 |
+| Two vectors in lockstep: as it was; with those factors | 0.92; 1.01 | 1.01; 1.04 |
+| The first row, with a slot's two products a column at a time | 1.07 | 1.06 |
+| That, beside the next slot's shared reduction | 1.03 | 1.08 |
+
+- **Wrong guess: that the reductions' long chains were the limit.** Interleaving them helps only the best times, when the sibling hyperthread is idle. It spills more, and so loses the medians.
+- **The same factors in whole elements lost:** 0.92 on a gate's formula, and 0.97 to 0.98 on key generation. Two vectors in lockstep share a constant's load, and reading it twice undoes that.
+
+### What is left
+
+- **Limbs of 24 bits** need one FMA for a product, with no copy and no addition. By count an addition would take 4,300 instructions and not 5,100, but 2,000 FMAs and not 1,230. It is a new field, and was not built.
+- **Eisenstein digits** with 13 copies should save 7% of an MSM with AVX2, by count, and only about 2% with IFMA.
+- NEON needs only `own_form` in `backend.rs`, the module's `cfg`, and a measurement.

@@ -69,7 +69,31 @@ Two small tasks take the wires and `z` to their cosets while a worker would wait
 A *stand-in* is a worker that takes a slice over. The wait in a fault is the time from cold to one missing reply, so no task
 depends on more than it must. `Values` needs no quotient: `H(α)` follows from the other 15 values by (3). By the task table, in
 MSMs, a cold residue now costs 3.4 where `H0` cost 5.2, and a cold opening 4.0 where it cost 5.4. The opening's extra 2.0 is
-counted from its NTTs, and has not been timed.
+counted from its NTTs, on BN254.
+
+*2027-01-10.* A fleet's records showed a stand-in's opening at over three times the home's. We timed it on BLS12-381 with IFMA:
+
+    cargo run --release -p tutti-prover --example share -- payments 18 --payments 90 --bls --never-idle --stand-in-from 5
+
+| An opening, in MSMs without copies | |
+|---|---|
+| At home, with the copies and the parts | about 1.0 |
+| A lone stand-in, with its witness and product | 2.8 |
+| The mean of eight stand-ins on one worker | 1.9 |
+
+The difference is the template's polynomials on the coset of `α`, which a worker makes once. The rest is the witness, `z`, and ten NTTs that no worker could have done before `α` was known.
+
+**But tasks that began together shared none of that.** Each filled in the polynomials that no other had begun, and then worked out all the others again, since it looked in the cache only at its start.
+So eight cores took as long as one. A task now looks again after each polynomial that it reads, and it still never waits. The same holds for a cold template in round 3.
+
+| Counted, and not built | Why not |
+|---|---|
+| Cache the fixed polynomials' coefficients, which halves their NTTs at `α` | Nine more columns for a template, to save an eighth of its first opening |
+| Use the residues of a stand-in that lacks only `H_3` and `H_4` | It saves about four NTTs of ten, and needs a third way to the opening |
+| Work out the gate's residues before the seal | About 12 ms of the 940 that follow the seal, for three more columns a slice |
+| Shifted copies in powers of X, so that residues need no NTT back to the domain | 2% of a slice, for a second key from the ceremony |
+
+Each task's weight now goes by the curve. An MSM takes twice as long on BLS12-381, so BN254's weights overstated the witness three times there, and the quotient's tasks twice.
 
 [The simulator's model](simulator.md#the-model-of-the-provers-tasks) of these tasks has a section of its own.
 
