@@ -150,6 +150,10 @@ impl Manifest {
             let blobs = if manifest.params["blobs"] == true { "blobs" } else { "no blobs" };
             if self.params["chain_id"].is_u64() { vec![chain_id, curve, blobs.to_owned()] } else { vec![curve] }
         });
+        // Its parameters have no chain id, and no other circuit takes its batches.
+        if self.circuit == "rollup" && next.circuit != self.circuit {
+            return vec![format!("the circuit `{}` in place of `rollup`", next.circuit)];
+        }
         let changed = old.iter().zip(&new).filter(|(old, new)| old != new);
         changed.map(|(old, new)| format!("{new} in place of {old}")).collect()
     }

@@ -317,7 +317,9 @@ impl<R: Design> Circuit<R::Field> for Payments<R> {
 
     fn footprint(&self) -> Footprint {
         if let Some(map) = self.slices.map() {
-            return map.footprint::<R>(&self.shape);
+            let footprint = map.footprint::<R>(&self.shape);
+            let of_payments = self.slots.0.variables().max(self.signatures.as_ref().map_or(0, R::plain_variables));
+            return Footprint { variables: footprint.variables.max(of_payments), ..footprint };
         }
         let shared = |steps: &Steps<R::Field>| steps.count() * steps.step().shared.len() as u32;
         let mut footprint = Footprint::typical(&self.shape);

@@ -84,6 +84,8 @@ pub trait Design: Packable {
     #[doc(hidden)]
     fn plain(places: u32, rows_log2: u32) -> Result<Self::Plain, ShapeError>;
     #[doc(hidden)]
+    fn plain_variables(plain: &Self::Plain) -> u32;
+    #[doc(hidden)]
     fn lay_out_plain(plain: &Self::Plain) -> (Template<Self::Field>, Ports);
     /// A plain slice's witness, and why its gates do not hold, if they do not.
     #[doc(hidden)]
@@ -179,6 +181,10 @@ impl<F: PaymentField> Design for F {
     fn plain(places: u32, rows_log2: u32) -> Result<Self::Plain, ShapeError> {
         let (signature, inputs) = signature_step();
         Ok((Steps::new(signature, places).within(rows_log2)?, inputs))
+    }
+
+    fn plain_variables((steps, _): &Self::Plain) -> u32 {
+        steps.variables()
     }
 
     fn lay_out_plain((steps, _): &Self::Plain) -> (Template<F>, Ports) {

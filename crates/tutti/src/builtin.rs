@@ -10,7 +10,7 @@ use serde::Deserialize;
 use tutti_circom::{Circom, Files};
 use tutti_circuit::random::{self, Random};
 use tutti_circuit::{Circuit, Recipe};
-use tutti_payments::{self as payments, PaymentField, Payments};
+use tutti_payments::{self as payments, Design, PaymentField, Payments, Rollup, RollupRules, Rules};
 
 #[cfg(feature = "circom")]
 use crate::circom;
@@ -20,9 +20,12 @@ use crate::traffic::Generator;
 use crate::{Catalog, Circuits, CurveName, Filled, Filling, Keep, Request, Traffic};
 
 const SLICES_MAX: u32 = 1 << 20;
+/// Without a capacity, `rollup` has so many slices for each size. Three of them wait for the seal.
+const ROLLUP_SLICES_DEFAULT: u32 = 8;
+const ROLLUP: &str = RollupRules::KIND;
 const WITHOUT_CIRCOM: &str = "this program was built without the feature `circom`; build it with that feature";
 
-/// `payments`, `random`, `random-plain`, and any circom circuit.
+/// `payments`, `rollup`, `random`, `random-plain`, and any circom circuit.
 pub struct Builtin;
 
 enum Known<F: PaymentField> {
@@ -36,6 +39,7 @@ impl<F: PaymentField> Known<F> {
     fn open(recipe: &Recipe) -> Result<Self> {
         Ok(match recipe.kind.as_str() {
             payments::KIND => Known::Payments(Payments::new(Deserialize::deserialize(&recipe.params)?)?.into()),
+            ROLLUP => bail!("the circuit `rollup` needs the curve bls12-381"),
             "random" | "random-plain" => Known::Random(Random::new(Deserialize::deserialize(&recipe.params)?)?),
             #[cfg(feature = "circom")]
             tutti_circom::KIND => Known::Circom(Circom::new(recipe)?.into()),
@@ -80,6 +84,9 @@ impl Catalog for Builtin {
     }
 
     fn bls12_381(&self, recipe: &Recipe) -> Result<Arc<dyn Circuit<ark_bls12_381::Fr>>> {
+        if recipe.kind == ROLLUP {
+            return Ok(Arc::new(open_rollup(recipe)?));
+        }
         Known::open(recipe).map(Known::shared)
     }
 
@@ -107,8 +114,9 @@ impl Circuits for Builtin {
     fn recipe(&self, request: &Request) -> Result<Recipe> {
         let name = request.circuit.as_deref().unwrap_or(payments::KIND);
         let sized_by_payments = request.payments.or(request.payments_per_slice).is_some();
-        ensure!(name == payments::KIND || !sized_by_payments, "--payments is only for the circuit `payments`");
-        ensure!(name == payments::KIND || !request.blobs, "--blobs is only for the circuit `payments`");
+        let has_payments = [payments::KIND, ROLLUP].contains(&name);
+        ensure!(has_payments || !sized_by_payments, "--payments is only for the circuit `payments` or `rollup`");
+        ensure!(has_payments || !request.blobs, "--blobs is only for the circuit `payments` or `rollup`");
         ensure!(
             name == payments::KIND || request.accounts_max.is_none(),
             "--accounts-max is only for the circuit `payments`"
@@ -124,9 +132,12 @@ impl Circuits for Builtin {
         ensure!(request.steps.is_none(), "--steps is only for circom circuits");
         match name {
             payments::KIND => payments_recipe(request, Tree::CutIfThatPays),
+            ROLLUP => rollup_recipe(request),
             _ if is_random => random_recipe(name, request),
             other => {
-                bail!("there is no circuit `{other}`; choose payments, random, random-plain or a .r1cs file's path")
+                bail!(
+                    "there is no circuit `{other}`; choose payments, rollup, random, random-plain or a .r1cs file's path"
+                )
             }
         }
     }
@@ -172,6 +183,9 @@ impl Circuits for Builtin {
     ) -> Result<Filled> {
         match curve {
             CurveName::Bn254 => Known::<ark_bn254::Fr>::open(recipe)?.generate_over_time(state, traffic, filling),
+            CurveName::Bls12_381 if recipe.kind == ROLLUP => {
+                Generator { circuit: &open_rollup(recipe)?, state, traffic }.generate_over_time(filling)
+            }
             CurveName::Bls12_381 => {
                 Known::<ark_bls12_381::Fr>::open(recipe)?.generate_over_time(state, traffic, filling)
             }
@@ -182,6 +196,9 @@ impl Circuits for Builtin {
 fn generate(curve: CurveName, recipe: &Recipe, state: &Path, traffic: Traffic, keep: &mut Keep) -> Result<Bytes> {
     match curve {
         CurveName::Bn254 => Known::<ark_bn254::Fr>::open(recipe)?.generate(state, traffic, keep),
+        CurveName::Bls12_381 if recipe.kind == ROLLUP => {
+            Generator { circuit: &open_rollup(recipe)?, state, traffic }.generate(keep)
+        }
         CurveName::Bls12_381 => Known::<ark_bls12_381::Fr>::open(recipe)?.generate(state, traffic, keep),
     }
 }
@@ -214,10 +231,29 @@ fn payments_recipe(request: &Request, tree: Tree) -> Result<Recipe> {
     Ok(Recipe::new(payments::KIND, &params?))
 }
 
-fn payments_params<F: PaymentField>(request: &Request, tree: Tree) -> Result<payments::Params> {
+/// Its keys name no chain, since each batch gives its domain.
+fn rollup_recipe(request: &Request) -> Result<Recipe> {
+    ensure!(request.curve() == CurveName::Bls12_381, "the circuit `rollup` needs the curve bls12-381; drop --curve");
+    ensure!(
+        request.chain_id.is_none(),
+        "keys for `rollup` name no chain, since each batch gives its domain as a public input; drop --chain-id"
+    );
+    let mut recipe = Recipe::new(ROLLUP, &payments_params::<RollupRules>(request, Tree::CutIfThatPays)?);
+    recipe.params.as_object_mut().and_then(|params| params.remove("chain_id"));
+    Ok(recipe)
+}
+
+fn open_rollup(recipe: &Recipe) -> Result<Rollup> {
+    let mut params: serde_json::Map<_, _> = Deserialize::deserialize(&recipe.params)?;
+    params.insert("chain_id".into(), payments::CHAIN_ID_DEFAULT.into());
+    Ok(Rollup::new(serde_json::from_value(params.into())?)?)
+}
+
+fn payments_params<R: Design>(request: &Request, tree: Tree) -> Result<payments::Params> {
     let fits_capacity = request.slices.is_none() && request.payments.is_some();
+    let for_each_size = if R::KIND == ROLLUP { ROLLUP_SLICES_DEFAULT } else { request.slices() };
     let slices_default =
-        if fits_capacity { SLICES_MAX } else { request.slices().saturating_mul(request.sizes().next_power_of_two()) };
+        if fits_capacity { SLICES_MAX } else { for_each_size.saturating_mul(request.sizes().next_power_of_two()) };
     let slices = request.slices.unwrap_or(slices_default);
     let chain_id = request.chain_id.unwrap_or(payments::CHAIN_ID_DEFAULT);
     let mut asked = payments::Params {
@@ -227,15 +263,18 @@ fn payments_params<F: PaymentField>(request: &Request, tree: Tree) -> Result<pay
         sizes: request.sizes(),
         ..payments::Params::new(request.rows_log2(), slices, request.payments)
     };
+    if R::KIND == ROLLUP {
+        asked = asked.for_rollup();
+    }
     let has_choice = request.fleet.is_some() || request.ceremony_header.is_some();
     if has_choice && request.payments.is_some() && !request.has_shape() {
         asked.rows_log2 =
-            request.best_of(&payments_cuts::<F>(request.curve(), asked, request.accounts_max), asked.rows_log2);
+            request.best_of(&payments_cuts::<R>(request.curve(), asked, request.accounts_max), asked.rows_log2);
     }
     if tree == Tree::CutIfThatPays {
-        asked = asked.with_best_cut::<F>(request.accounts_max)?;
+        asked = asked.with_best_cut::<R>(request.accounts_max)?;
     }
-    let circuit = Payments::<F>::new(asked)?;
+    let circuit = Payments::<R>::new(asked)?;
     let slices = if fits_capacity { circuit.shape().active.next_power_of_two() } else { slices };
     let Some(payments::Arrangement { capacity, per_slice, hash_slices, .. }) = circuit.arrangement() else {
         return Ok(payments::Params { slices, ..asked });
@@ -245,18 +284,18 @@ fn payments_params<F: PaymentField>(request: &Request, tree: Tree) -> Result<pay
 }
 
 /// The circuit in slices of each size that it allows, and in as few of them as it needs.
-pub(crate) fn payments_cuts<F: PaymentField>(
+pub(crate) fn payments_cuts<R: Design>(
     curve: CurveName,
     params: payments::Params,
     accounts_max: Option<u32>,
 ) -> Vec<Cut> {
     let cut = |rows_log2| {
-        let params = payments::Params { rows_log2, ..params }.with_best_cut::<F>(accounts_max).ok()?;
-        let mut cut = Cut::of(curve, &Payments::<F>::new(params).ok()?);
+        let params = payments::Params { rows_log2, ..params }.with_best_cut::<R>(accounts_max).ok()?;
+        let mut cut = Cut::of(curve, &Payments::<R>::new(params).ok()?);
         cut.shape.slices = cut.shape.active.next_power_of_two();
         Some(cut)
     };
-    let payment_rows_log2 = Payments::<F>::payment_rows(params.chain_id).ilog2();
+    let payment_rows_log2 = Payments::<R::Field>::payment_rows(params.chain_id).ilog2();
     (payment_rows_log2..=*shape::ROWS_LOG2.end()).filter_map(cut).collect()
 }
 

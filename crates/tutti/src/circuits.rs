@@ -7,18 +7,18 @@ use bytes::Bytes;
 use tutti_ceremony::Header;
 use tutti_circuit::{Recipe, SIZES_MAX};
 use tutti_keys::{Catalog, CurveName};
-use tutti_payments::Blobs;
+use tutti_payments::{Blobs, RollupRules, Rules};
 
 use crate::shape::Cut;
 use crate::{Filled, Filling, Fleet, Size, Traffic, files, shape};
 
-pub(crate) const BUILT_IN: [&str; 3] = ["payments", "random", "random-plain"];
+pub(crate) const BUILT_IN: [&str; 4] = ["payments", "rollup", "random", "random-plain"];
 const SLICES_DEFAULT: u32 = 4;
 const ROWS_LOG2_DEFAULT: u32 = 16;
 
 // The headings, in `--help`, of the flags that only one kind of circuit takes.
 const RANDOM: &str = "For a random circuit";
-const PAYMENTS: &str = "For payments";
+const PAYMENTS: &str = "For payments and rollup";
 const CIRCOM: &str = "For a circom circuit";
 
 /// Saves a batch, and its blobs if it has any.
@@ -84,7 +84,7 @@ pub trait Circuits: Catalog {
 #[derive(Clone, Debug, Default, PartialEq, Eq, clap::Args, serde::Serialize, serde::Deserialize)]
 #[command(next_help_heading = "The circuit")]
 pub struct Request {
-    /// payments, random, random-plain, or the .r1cs file of a circom circuit [default: payments]
+    /// payments, rollup, random, random-plain, or the .r1cs file of a circom circuit [default: payments]
     #[arg(long)]
     pub circuit: Option<String>,
     /// bn254 is faster, but Ethereum's developers treat it as insecure [default: that of a .r1cs file, a ceremony or existing keys; otherwise bls12-381]
@@ -171,6 +171,11 @@ impl Request {
         #[cfg(feature = "circom")]
         let curve = curve.or_else(|| curve_compiled_for(self.circom_path()?));
         curve.unwrap_or(CurveName::Bls12_381)
+    }
+
+    /// Whether the keys will bind each batch to blobs.
+    pub(crate) fn has_blobs(&self) -> bool {
+        self.blobs || self.circuit.as_deref() == Some(RollupRules::KIND)
     }
 
     /// `--circuit`, if it is a path and not a built-in circuit's name.

@@ -4,6 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use tutti_keys::NamedCurve;
+use tutti_payments::{RollupRules, Rules};
 use tutti_prover::bench::{Machine, Share};
 use tutti_prover::{Bls12_381, Bn254};
 
@@ -19,11 +20,16 @@ const SAMPLE_BATCHES: u64 = 3;
 const SAMPLE_TIME_MAX: Duration = Duration::from_secs(30);
 
 /// Proves a few slices of the job's circuit on each of a machine's threads at once, as a worker would, and verifies
-/// the proofs. A circom circuit has no made-up batches, so `random` stands in for it. Blocks.
+/// the proofs. A circom circuit has no made-up batches, so `random` stands in for it. So few slices of `rollup`
+/// would be far from full, so `payments` stands in for that. Blocks.
 pub fn measure_speed(job: &Request, machine: Fleet, circuits: &dyn Circuits) -> Result<Speed> {
     let _spinner = progress::spinner("Proving a few slices");
     let sample = Request {
-        circuit: if job.circom_path().is_some() { Some("random".into()) } else { job.circuit.clone() },
+        circuit: match job.circuit.as_deref() {
+            _ if job.circom_path().is_some() => Some("random".into()),
+            Some(RollupRules::KIND) => Some(tutti_payments::KIND.into()),
+            _ => job.circuit.clone(),
+        },
         curve: Some(job.curve()),
         slices: Some((SAMPLE_SLICES_PER_THREAD * machine.threads).max(SAMPLE_SLICES_MIN).next_power_of_two()),
         rows_log2: Some(SAMPLE_ROWS_LOG2),

@@ -50,8 +50,13 @@ impl<F: PaymentField> LateSlices<F> {
         set(values, &head.nodes[1..], input.nodes);
         set(values, head.path.as_flattened(), input.path);
         set(values, &head.hashed, [input.public_inputs[1], input.timings_hash]);
-        for (([exit, back], size), (payments_hash, clock)) in head.switchboard.iter().zip(&map.sizes).zip(input.ends) {
-            let end = Vec::from_iter(slot_state::<R>(payments_hash, R::pad(clock, size.slots)));
+        // The sizes above the batch's own end as the batch does. No copy says so, but a batch's witness must never change:
+        // its seed would then mask two.
+        let (mut ends, mut end) = (input.ends.into_iter(), Vec::new());
+        for ([exit, back], size) in head.switchboard.iter().zip(&map.sizes) {
+            if let Some((payments_hash, clock)) = ends.next() {
+                end = Vec::from_iter(slot_state::<R>(payments_hash, R::pad(clock, size.slots)));
+            }
             [exit, back, &head.end].into_iter().for_each(|ports| set(values, ports, end.iter().copied()));
         }
         steps.run(&mut witness, &[])?;

@@ -189,6 +189,8 @@ impl Map {
             variables: typical.variables + (typical.variables / 64).max(steps * collected),
             links: of_payments.max(self.branches_per_slice() as u32 * BRANCH_LINKS) + other_links,
             rare: Some(RareSlices { links: collectors.saturating_mul(of_collector).saturating_add(of_head) }),
+            // Each digit of a range check has a gate of its own.
+            gates: if R::HAS_TALLY { 4 * typical.gates } else { typical.gates },
             ..typical
         }
     }

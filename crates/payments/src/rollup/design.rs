@@ -72,6 +72,10 @@ impl Design for RollupRules {
         Ok(Group::new(places))
     }
 
+    fn plain_variables(group: &Group) -> u32 {
+        group.variables()
+    }
+
     fn lay_out_plain(group: &Group) -> (Template<Fr>, Ports) {
         group.lay_out()
     }

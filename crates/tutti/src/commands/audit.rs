@@ -126,7 +126,7 @@ impl Options {
             "the audit failed: this circuit's gates come from the key store, so no contributor can vouch for them; \
              give --circuit, with a file that you compiled yourself"
         );
-        if ["random", "random-plain", "circom"].contains(&kind.as_str()) {
+        if ["rollup", "random", "random-plain", "circom"].contains(&kind.as_str()) {
             ensure!(
                 self.circuit.circuit.is_some(),
                 "the audit failed: the key store names the circuit `{kind}`; if you expect that, give --circuit"

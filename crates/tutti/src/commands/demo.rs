@@ -16,6 +16,8 @@ use crate::local::{self, Cluster};
 use crate::{Circuits, Request, Traffic, logs, progress};
 
 const FAULTS: [Fault; 4] = [Fault::Calm, Fault::Calm, Fault::Calm, Fault::Kill];
+/// The circuit has five kinds of slice.
+const SLICES_MIN: u32 = 8;
 const SLICES_MAX: u32 = 16;
 const ROUNDS: [&str; 5] = ["wires", "product", "quotient", "values", "opening"];
 const LEGEND: &str = "\
@@ -31,9 +33,9 @@ const WATCH_POLL_PERIOD: Duration = Duration::from_millis(40);
 
 pub async fn run(logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<()> {
     let cores = std::thread::available_parallelism()?.get() as u32;
-    let slices = (1 << cores.ilog2()).clamp(2, SLICES_MAX);
-    let workers = slices + slices.div_ceil(4);
-    let circuit = Request { slices: Some(slices), ..Request::default() };
+    let busy_workers = (1 << cores.ilog2()).clamp(2, SLICES_MAX);
+    let (slices, workers) = (busy_workers.max(SLICES_MIN), busy_workers + busy_workers.div_ceil(4));
+    let circuit = Request { circuit: Some("rollup".into()), slices: Some(slices), ..Request::default() };
     let options = local::Options { circuit, workers: Some(workers), ..local::Options::default() };
     let dir = tempfile::Builder::new().prefix("tutti-demo-").tempdir()?;
 
@@ -49,7 +51,7 @@ pub async fn run(logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<(
         let trial = Trial::new(&cluster.keys, batch)?;
         let record = tokio::select! {
             record = run_with_fault(&cluster, &trial, fault, last_wait / 3, None) => record?,
-            never = watch(&cluster.client, slices) => match never {},
+            never = watch(&cluster.client, cluster.keys.shape().active) => match never {},
         };
         report::print(&record, cluster.fleet.cores, "verified");
         last_wait = record.wait();
@@ -57,7 +59,7 @@ pub async fn run(logs: &logs::Options, circuits: &Arc<dyn Circuits>) -> Result<(
     cluster.stop().await;
     println!("\n{LEGEND}\n\nEach proof is 1,152 bytes, whatever the batch's size.");
     println!("For a cluster that stays, with a dashboard:");
-    println!("  cargo run --release -- up --dir cluster");
+    println!("  cargo run --release -- up --dir cluster --circuit rollup");
     Ok(())
 }
 

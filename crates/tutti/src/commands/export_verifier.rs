@@ -6,6 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use tutti_files::Output;
 use tutti_keys::{KeyKind, KeySet, KeyStore, VERIFYING_KEYS_FILE, is_test_key};
+use tutti_payments::{RollupRules, Rules};
 use tutti_verifier::{Bn254, Curve};
 
 use crate::outputs::Kind;
@@ -81,7 +82,12 @@ impl Options {
         }
         eprintln!("{kind_text}.");
         if let Some(path) = &self.settlement {
-            let has_blobs = self.keys.open(circuits).await?.payments_params()?.blobs;
+            let keys = self.keys.open(circuits).await?;
+            ensure!(
+                keys.recipe().kind != RollupRules::KIND,
+                "no settlement contract takes the ten public inputs of `rollup`; drop --settlement to get its verifier"
+            );
+            let has_blobs = keys.payments_params()?.blobs;
             files::replace(path, tutti_solidity::settlement(has_blobs).as_bytes())?;
             eprintln!("Wrote {}.", path.display());
         }

@@ -78,7 +78,7 @@ impl Options {
             ensure!(*self.circuit.curve.get_or_insert(curve) == curve, "the ceremony is on {curve}; drop --curve");
             self.circuit.ceremony_header = Some(header_of(&ceremony)?);
         }
-        if self.circuit.blobs {
+        if self.circuit.has_blobs() {
             self.circuit.curve.get_or_insert(CurveName::Bls12_381);
         }
         let has_curve = self.circuit.curve.is_some() || self.circuit.circom_path().is_some();

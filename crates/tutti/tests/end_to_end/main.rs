@@ -64,6 +64,7 @@ mod rebuilding;
 mod restores;
 mod resuming;
 mod rewinding;
+mod rollup_circuit;
 mod safe_defaults;
 mod scaling;
 mod separate_ledgers;

@@ -1,5 +1,6 @@
 //! Tests of the circuit `rollup`, all on the real layout in slices.
 
+mod batches;
 mod determined;
 pub mod forger;
 pub mod rules;

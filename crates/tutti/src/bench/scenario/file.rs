@@ -36,6 +36,8 @@ pub struct Scenario {
 #[serde(deny_unknown_fields)]
 pub struct Rollups {
     pub queues: Vec<String>,
+    /// `payments`, which is the default, or `rollup`.
+    pub circuit: Option<String>,
     /// The most in a batch, at full scale.
     pub payments: u32,
     #[serde(default)]

@@ -93,6 +93,7 @@ impl Options {
         // The smallest of K sizes holds a K²th of the payments.
         let sizes = rollups.sizes.map(|sizes| sizes.min((payments / SMALLEST_SIZE_PAYMENTS_MIN).isqrt()));
         Request {
+            circuit: rollups.circuit.clone(),
             payments: Some(payments),
             blobs: rollups.blobs,
             sizes: flags.sizes.or(sizes.filter(|&sizes| sizes > 1)),
