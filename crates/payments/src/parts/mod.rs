@@ -15,6 +15,7 @@ pub mod hash;
 pub mod multipliers;
 pub mod range;
 pub mod signature;
+mod square_root;
 mod subgroup;
 mod table;
 #[cfg(test)]

@@ -23,7 +23,7 @@ use tutti_circuit::batch::to_word;
 
 use super::Fr;
 use super::hash::{compress, compress_all};
-use super::subgroup::{BASE, Member};
+use super::subgroup::{BASE, point_with_x, points_with_x};
 use crate::signature::{ROWS_MAX, ROWS_MIN, answers_in_lanes, multiples_of_base, multiples_of_base_in_lanes};
 use crate::{Invalid, Point, Signature};
 
@@ -85,14 +85,12 @@ impl Signed {
 
     /// Checks the signature. For many, [`verify_all`] is several times faster.
     pub fn verify(&self) -> Result<(), BadSignature> {
-        let key = self.signer(Member::with_x(self.key))?;
+        let key = point_with_x(self.key).ok_or(self.without_a_point())?;
         self.verdict(self.signature.answers(key, self.challenge()))
     }
 
-    /// The key's point, given the member of the subgroup with its `x`.
-    pub(super) fn signer(&self, member: Option<Member>) -> Result<Point<Fr>, BadSignature> {
-        let why = if self.key == Fr::ZERO { BadSignature::NoKey } else { BadSignature::Key };
-        member.map(|member| member.point).ok_or(why)
+    fn without_a_point(&self) -> BadSignature {
+        if self.key == Fr::ZERO { BadSignature::NoKey } else { BadSignature::Key }
     }
 
     fn verdict(&self, equation: Result<(), Invalid>) -> Result<(), BadSignature> {
@@ -142,15 +140,17 @@ pub fn verify_all(signed: &[Signed]) -> Vec<Result<(), BadSignature>> {
     if signed.len() < ROWS_MIN {
         return signed.iter().map(Signed::verify).collect();
     }
-    let members = Member::with_each_x(signed.iter().map(|signed| signed.key));
-    let verify = |(signed, members): (&[Signed], &[Option<Member>])| {
-        let keys = members.iter().map(|member| member.map_or([BASE.x, BASE.y], |member| member.point));
-        let rows = Vec::from_iter(keys.zip(signed.iter().map(|signed| signed.signature)));
-        let equations = answers_in_lanes(&rows, &challenges(signed));
-        let verdict = |row: usize| signed[row].signer(members[row]).and(signed[row].verdict(equations[row]));
+    let keys = points_with_x(signed.iter().map(|signed| signed.key));
+    let verify = |(signed, keys): (&[Signed], &[Option<Point<Fr>>])| {
+        let rows = keys.iter().zip(signed).map(|(key, signed)| (key.unwrap_or_default(), signed.signature));
+        let equations = answers_in_lanes(&Vec::from_iter(rows), &challenges(signed));
+        let verdict = |row: usize| match keys[row] {
+            Some(_) => signed[row].verdict(equations[row]),
+            None => Err(signed[row].without_a_point()),
+        };
         Vec::from_iter((0..signed.len()).map(verdict))
     };
-    signed.par_chunks(ROWS_MAX).zip(members.par_chunks(ROWS_MAX)).flat_map_iter(verify).collect()
+    signed.par_chunks(ROWS_MAX).zip(keys.par_chunks(ROWS_MAX)).flat_map_iter(verify).collect()
 }
 
 fn challenge(r8: Fr, key: Fr, message: Fr) -> Fr {

@@ -2,91 +2,128 @@
 //!
 //! Two points of the curve have each `x`: `(x, y)`, and `(x, −y)`, which is its negative plus the point of order 2. So
 //! at most one of them is in the subgroup.
+//!
+//! The Tate pairing with a point `T` of order 8 tells which. It maps the curve onto the eighth roots of
+//! unity, and just the subgroup to 1. That takes 400 products, where multiplying by the subgroup's order takes 2,500.
+
+use std::ops::{Add, Mul, Sub};
+use std::sync::LazyLock;
 
 use ark_ec::twisted_edwards::{Affine, TECurveConfig};
-use ark_ec::{AffineRepr, CurveConfig, CurveGroup};
+use ark_ec::{CurveConfig, CurveGroup};
 use ark_ed_on_bls12_381::JubjubConfig;
-use ark_ff::{AdditiveGroup, Field};
+use ark_ff::{Field, MontFp, PrimeField};
 use indexmap::IndexSet;
 use rayon::prelude::*;
 use rustc_hash::FxBuildHasher;
 use tutti_kernels::{Formula, batch_invert};
 
 use super::Fr;
-use crate::signature::{Exponents, ROWS_MAX, ROWS_MIN};
+use super::square_root::{power, square_roots};
+use crate::signature::{Exponents, ROWS_MAX};
 use crate::{PaymentField, Point};
 
 /// Jubjub is `y² − x² = 1 + D·x²·y²`.
 pub(super) const D: Fr = JubjubConfig::COEFF_D;
 /// `B8`, which generates the subgroup.
 pub(super) const BASE: Affine<JubjubConfig> = JubjubConfig::GENERATOR;
+/// `T`.
+const ORDER_8: Affine<JubjubConfig> = Affine::new_unchecked(
+    MontFp!("0x71d4df38ba9e7973eaaae086a16618d17aa41ac43dae8582d92e6a7927200d43"),
+    MontFp!("0x4958bdb21966982e16a13035ad4d72669106ee90f384a4a1ff0d2068eff496dd"),
+);
 
-/// A point of the subgroup, other than the identity.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Member {
-    pub point: Point<Fr>,
-    /// The point of the subgroup whose eightfold it is.
-    pub eighth: Point<Fr>,
+static PAIRING: LazyLock<Pairing> = LazyLock::new(Pairing::new);
+
+/// The point of the subgroup with this `x`, if there is one and it is not the identity.
+pub(super) fn point_with_x(x: Fr) -> Option<Point<Fr>> {
+    let y = ((Fr::ONE + x.square()) / (Fr::ONE - D * x.square())).sqrt()?;
+    PAIRING.in_subgroup([x, y], PAIRING.with([x, y], Fr::ONE))
 }
 
-impl Member {
-    /// The one with this `x`, if there is one.
-    pub fn with_x(x: Fr) -> Option<Self> {
-        let y = y_squared([x])[0].sqrt()?;
-        let points = [y, -y].map(|y| Affine::<JubjubConfig>::new_unchecked(x, y));
-        let point = points.into_iter().find(|point| point.is_in_correct_subgroup_assuming_on_curve())?;
-        let eighth = (point * JubjubConfig::COFACTOR_INV).into_affine();
-        (!point.is_zero()).then_some(Member { point: [point.x, point.y], eighth: [eighth.x, eighth.y] })
+/// [`point_with_x`] for each, in lanes and on all threads.
+pub(super) fn points_with_x(all: impl Iterator<Item = Fr>) -> Vec<Option<Point<Fr>>> {
+    once_for_each(all, |x| {
+        // D is no square, so no divisor is zero.
+        let mut inverses = Vec::from_iter(x.iter().map(|x| Fr::ONE - D * x.square()));
+        batch_invert(&mut inverses);
+        let squares = Vec::from_iter(x.iter().zip(inverses).map(|(x, inverse)| (Fr::ONE + x.square()) * inverse));
+        // The pairing of any point with y = 0 comes out as 0.
+        let y = Vec::from_iter(square_roots(&squares).into_iter().map(Option::unwrap_or_default));
+        let formula = Formula::new(x.len());
+        let paired = PAIRING.with([x, &y].map(|column| formula.column(column)), formula.constant(Fr::ONE)).collect();
+        (0..x.len()).map(|row| PAIRING.in_subgroup([x[row], y[row]], paired[row])).collect()
+    })
+}
+
+/// For each point of the subgroup, the one there whose eightfold it is.
+pub(super) fn eighths(all: impl Iterator<Item = Point<Fr>>) -> Vec<Point<Fr>> {
+    once_for_each(all, |points| {
+        let curve = &Fr::constants().curve;
+        let (x, y): (Vec<_>, Vec<_>) = points.iter().map(|&[x, y]| (x, y)).unzip();
+        let exponents = Exponents::new::<Fr>(std::iter::repeat_n(JubjubConfig::COFACTOR_INV, points.len()));
+        let [tables, formula] = [(); 2].map(|()| Formula::new(points.len()));
+        let product = curve.product(&tables, curve.points(&tables, [&x, &y]), &exponents);
+        curve.affine(formula.collect(product.points(&formula).projective()))
+    })
+}
+
+/// Maps columns of the distinct values, on all threads. A busy account's key repeats, and so does `B8`.
+fn once_for_each<T: std::hash::Hash + Eq + Sync, U: Copy + Send>(
+    all: impl Iterator<Item = T>,
+    map: impl Fn(&[T]) -> Vec<U> + Send + Sync,
+) -> Vec<U> {
+    let mut distinct = IndexSet::<T, FxBuildHasher>::default();
+    let places = Vec::from_iter(all.map(|value| distinct.insert_full(value).0));
+    let mapped: Vec<U> = Vec::from_iter(distinct).par_chunks(ROWS_MAX).flat_map_iter(map).collect();
+    places.into_iter().map(|place| mapped[place]).collect()
+}
+
+/// Miller's function for `T`, on the Montgomery curve with `u = (1 + y)/(1 − y)` and `v = u/x`.
+struct Pairing {
+    /// The tangent at `T` is `v = slope·u + offset`.
+    slope: Fr,
+    offset: Fr,
+    /// The tangent at `2T` goes through the origin.
+    second_slope: Fr,
+    /// The function is off by a constant factor. This is what [`Pairing::with`] gives in the subgroup.
+    one: Fr,
+}
+
+impl Pairing {
+    fn new() -> Self {
+        let doubled = (ORDER_8 + ORDER_8).into_affine();
+        let [[u1, v1], [u2, v2]] = [ORDER_8, -doubled].map(|Affine { x, y }| {
+            let u = (Fr::ONE + y) / (Fr::ONE - y);
+            [u, u / x]
+        });
+        let slope = (v2 - v1) / (u2 - u1);
+        let unscaled = Pairing { slope, offset: v1 - slope * u1, second_slope: -v2 / u2, one: Fr::ONE };
+        Pairing { one: unscaled.with([BASE.x, BASE.y], Fr::ONE), ..unscaled }
     }
 
-    /// [`Member::with_x`] for each, on all threads. An `x` that repeats is worked out once.
-    pub fn with_each_x(all: impl Iterator<Item = Fr>) -> Vec<Option<Self>> {
-        let mut distinct = IndexSet::<Fr, FxBuildHasher>::default();
-        let places = Vec::from_iter(all.map(|x| distinct.insert_full(x).0));
-        let distinct = Vec::from_iter(distinct);
-        let members: Vec<_> = if distinct.len() < ROWS_MIN {
-            distinct.into_iter().map(Self::with_x).collect()
-        } else {
-            distinct.par_chunks(ROWS_MAX).flat_map_iter(in_lanes).collect()
-        };
-        places.into_iter().map(|place| members[place]).collect()
+    /// The function is `tangent⁴·second_tangent² / ((u − 1)⁴·u)`, and here is multiplied by eighth powers so that it has
+    /// no divisor. It is then 0 at every point of small order.
+    fn with<T>(&self, [x, y]: [T; 2], one: T) -> T
+    where
+        T: Copy + Add<Output = T> + Sub<Output = T> + Mul<Output = T> + Mul<Fr, Output = T>,
+    {
+        let (above, below) = (one + y, one - y);
+        let first = (above - x * (above * self.slope + below * self.offset)) * y;
+        let both = first * first * x * (one - x * self.second_slope);
+        power(both * both * above * power(below, 7u8.into()), Fr::MODULUS_MINUS_ONE_DIV_TWO >> 2)
     }
-}
 
-/// Takes either point with each `x`, divides it by 64, and doubles that six times. Three doublings clear the torsion.
-/// The result is the point's part in the subgroup, which is the member or its negative, if there is a member.
-fn in_lanes(x: &[Fr]) -> Vec<Option<Member>> {
-    let curve = &Fr::constants().curve;
-    let roots = Vec::from_iter(y_squared(x.iter().copied()).iter().map(Fr::sqrt));
-    let y = Vec::from_iter(roots.iter().map(|y| y.unwrap_or_default()));
-
-    let tables = Formula::new(x.len());
-    let exponents = Exponents::new::<Fr>(std::iter::repeat_n(JubjubConfig::COFACTOR_INV.square(), x.len()));
-    let product = curve.product(&tables, curve.points(&tables, [x, &y]), &exponents);
-    let formula = Formula::new(x.len());
-    let eighth = product.points(&formula).double().double().double();
-    let ([x1, y1, z1], [x8, y8, z8]) = (eighth.projective(), eighth.double().double().double().projective());
-    let [x1, y1, z1, x8, y8, z8] = formula.collect([x1, y1, z1, x8, y8, z8]);
-    let (eighths, points) = (curve.affine([x1, y1, z1]), curve.affine([x8, y8, z8]));
-
-    let member = |row: usize| {
-        let signed = |[own_x, y]: Point<Fr>| [if points[row][0] == x[row] { own_x } else { -own_x }, y];
-        let member = Member { point: signed(points[row]), eighth: signed(eighths[row]) };
-        (roots[row].is_some() && x[row] != Fr::ZERO && member.point[0] == x[row]).then_some(member)
-    };
-    (0..x.len()).map(member).collect()
-}
-
-/// What the curve's equation gives for each `x`. `D` is no square, so the divisor is not zero.
-fn y_squared(all: impl IntoIterator<Item = Fr>) -> Vec<Fr> {
-    let squares = Vec::from_iter(all.into_iter().map(|x| x.square()));
-    let mut inverses = Vec::from_iter(squares.iter().map(|xx| Fr::ONE - D * xx));
-    batch_invert(&mut inverses);
-    squares.into_iter().zip(inverses).map(|(xx, inverse)| (Fr::ONE + xx) * inverse).collect()
+    /// The point with this one's `x` that is in the subgroup. The pairing of the point of order 2 is −1.
+    fn in_subgroup(&self, [x, y]: Point<Fr>, paired: Fr) -> Option<Point<Fr>> {
+        (paired == self.one).then_some([x, y]).or_else(|| (paired == -self.one).then(|| [x, -y]))
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use ark_ec::AffineRepr;
+    use ark_ff::AdditiveGroup;
     use tutti_kernels::Backend;
 
     use super::*;
@@ -103,16 +140,22 @@ mod tests {
                 cases.push(((point + affine(torsion)).into_affine().x, named));
             }
         }
-        let off_the_curve = (1..40).map(Fr::from).filter(|&x| y_squared([x])[0].sqrt().is_none());
-        cases.extend(off_the_curve.map(|x| (x, None)));
-
-        let members = Vec::from_iter(cases.iter().map(|&(x, _)| Member::with_x(x)));
-        for (member, (_, named)) in members.iter().zip(&cases) {
-            assert_eq!(member.map(|member| affine(member.point)), *named);
-            assert_eq!(member.map(|member| affine(member.eighth).mul_by_cofactor()), *named);
+        for x in (1..200).map(Fr::from) {
+            let y = ((Fr::ONE + x.square()) / (Fr::ONE - D * x.square())).sqrt();
+            let mut points = y.into_iter().flat_map(|y| [[x, y], [x, -y]]).map(affine);
+            cases.push((x, points.find(Affine::is_in_correct_subgroup_assuming_on_curve)));
         }
+
+        let (x, expected): (Vec<_>, Vec<_>) = cases.into_iter().map(|(x, it)| (x, it.map(|it| [it.x, it.y]))).unzip();
+        assert_eq!(Vec::from_iter(x.iter().copied().map(point_with_x)), expected);
+        let members = || expected.iter().flatten().copied();
+        let eighth = |point| (affine(point) * JubjubConfig::COFACTOR_INV).into_affine();
         for backend in Backend::available() {
-            assert_eq!(backend.run(2, || Member::with_each_x(cases.iter().map(|case| case.0))), members, "{backend}");
+            assert_eq!(backend.run(2, || points_with_x(x.iter().copied())), expected, "{backend}");
+            assert!(
+                backend.run(2, || eighths(members())).into_iter().map(affine).eq(members().map(eighth)),
+                "{backend}"
+            );
         }
     }
 }

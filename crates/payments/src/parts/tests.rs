@@ -86,7 +86,7 @@ fn a_group_gives_each_odd_signature_its_own_verdict() {
         // The rows see neither R8's y nor S, so they hold if any signature with this R8's x is known.
         let (secret, nonce) = (Secret::from(77), Secret::from(5));
         let known = crate::Signature::answer(secret, nonce, odd.signature.r8, odd.challenge());
-        let in_subgroup = super::subgroup::Member::with_x(odd.signature.r8[0]).map(|member| member.point);
+        let in_subgroup = super::subgroup::point_with_x(odd.signature.r8[0]);
         let mended = |r8| Signed { signature: crate::Signature { r8, s: known.s }, ..odd }.verify().is_ok();
         let is_s_right = crate::signature::reduced(odd.signature.s) == crate::signature::reduced(known.s);
         let holds = verdict.is_ok() || is_s_right && in_subgroup.is_some_and(mended);

@@ -12,7 +12,7 @@ use super::rows::{POSITIONS, Z_DIGITS};
 use super::{Group, ONE, PLACE, POSITION, place_start, position_start, reaching};
 use crate::parts::multipliers::{Multipliers, digits, halves, signed};
 use crate::parts::signature::{BadSignature, Secret, Signed, challenges, verify_all};
-use crate::parts::subgroup::{BASE, D, Member};
+use crate::parts::subgroup::{BASE, D, eighths, points_with_x};
 use crate::parts::{Fr, table};
 use crate::signature::reduced;
 use crate::{Point, lanes};
@@ -70,25 +70,23 @@ impl Group {
     /// An honest prover's choices. Also whether every point is in the subgroup, and every `S` is reduced.
     /// `B8` stands in for any other point, and fills the unfed places.
     fn choose(&self, all: &[Signed], multipliers: &[Multipliers]) -> (Choices, bool) {
-        let x = all.iter().flat_map(|signed| [signed.signature.r8[0], signed.key]);
-        let members = Member::with_each_x(x.chain([BASE.x]));
-        let (members, &[Some(base)]) = members.as_chunks::<2>() else { unreachable!("B8 is in the subgroup") };
-        let is_well_formed = all.iter().zip(members).all(|(Signed { signature, .. }, [r8, key])| {
-            r8.is_some_and(|r8| r8.point == signature.r8)
-                && key.is_some()
-                && signature.s.into_bigint() < Secret::MODULUS
+        let points = points_with_x(all.iter().flat_map(|signed| [signed.signature.r8[0], signed.key]));
+        let is_well_formed = all.iter().zip(points.as_chunks().0).all(|(Signed { signature, .. }, [r8, key])| {
+            *r8 == Some(signature.r8) && key.is_some() && signature.s.into_bigint() < Secret::MODULUS
         });
+        let base = [BASE.x, BASE.y];
+        let mut points = Vec::from_iter(points.into_iter().map(|point| point.unwrap_or(base)));
+        points.resize(2 * self.places as usize, base);
+        let eighths = eighths(points.iter().copied()).as_chunks().0.to_vec();
 
         let responses = all.iter().zip(multipliers).map(|(it, own)| reduced(it.signature.s) * Secret::from(own.z));
         let s = -responses.sum::<Secret>() * JubjubConfig::COFACTOR_INV;
-        let mut choices = Choices { eighths: Vec::new(), terms: vec![Term::new(base.point, &halves(&signed(s)).0)] };
-        for place in 0..self.places as usize {
-            let [r8, key] = members.get(place).unwrap_or(&[None; 2]).map(|member| member.unwrap_or(base));
+        let mut terms = vec![Term::new(base, &halves(&signed(s)).0)];
+        for (place, (&[r8_eighth, _], &[_, key])) in eighths.iter().zip(points.as_chunks().0).enumerate() {
             let Multipliers { z, w } = multipliers.get(place).copied().unwrap_or_default();
-            choices.eighths.push([r8.eighth, key.eighth]);
-            choices.terms.extend([Term::new(r8.eighth, &[z]), Term::new(key.point, &w)]);
+            terms.extend([Term::new(r8_eighth, &[z]), Term::new(key, &w)]);
         }
-        (choices, is_well_formed)
+        (Choices { eighths, terms }, is_well_formed)
     }
 
     /// A witness in which only the inputs of each position and each place are set.

@@ -16,7 +16,7 @@ use crate::Role;
 use crate::cut::tests::system::System;
 use crate::parts::multipliers::{LIMB_DIGITS, LIMBS, SHARED, digits, halves, signed};
 use crate::parts::signature::Secret;
-use crate::parts::subgroup::{BASE, Member};
+use crate::parts::subgroup::{BASE, point_with_x};
 use crate::parts::{Fr, table};
 use crate::rollup::tests::forger::{CHAIN, Draft, Forgery, Target, secret};
 use crate::rollup::tests::rules::{THIEF, start};
@@ -123,7 +123,7 @@ impl<'a> Batch<'a> {
             let value = |&port: &Variable| self.at(self.links[&(slice, port)]);
             let [key, r8] = [0, 1].map(|k| {
                 let x = if is_fed { value(&ports[k]) } else { BASE.x };
-                let others = || Known::unknown(Member::with_x(x).map_or(Point::ZERO, |it| point(it.point)));
+                let others = || Known::unknown(point_with_x(x).map_or(Point::ZERO, point));
                 known.into_iter().find(|known| known.point.into_affine().x == x).unwrap_or_else(others)
             });
             let all_digits = |ports: &[Variable], count| {
