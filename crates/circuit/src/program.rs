@@ -28,6 +28,14 @@ pub trait RowSolver<F>: Sync {
     /// For each row in turn, sets its wire C to the sum of its gate's other terms, in each instance. The gates are the
     /// [`Program::written_gates`]. The instances lie end to end in `values`, with `variables` values each.
     fn solve_c(&self, rows: &[Row], values: &mut [F], variables: usize);
+
+    /// Replaces each value by its inverse. Zeros stay zero.
+    fn invert(&self, values: &mut [F])
+    where
+        F: PrimeField,
+    {
+        serial_batch_inversion_and_mul(values, &F::ONE);
+    }
 }
 
 pub(crate) enum Operation<F> {
@@ -35,7 +43,7 @@ pub(crate) enum Operation<F> {
     SolveC {
         rows: Range<u32>,
     },
-    /// Finds wire A of each of some plain rows, then checks them: a divisor may have been zero.
+    /// Finds wire A of each of some plain rows. Such a row can break only if its divisor is zero.
     SolveA {
         rows: Range<u32>,
     },
@@ -103,7 +111,8 @@ impl<F: PrimeField> Program<F> {
         self.solve_with(values, None)
     }
 
-    /// As [`Program::solve`]. If there is a `solver`, it does the rows that give their wire C, which are most.
+    /// As [`Program::solve`]. If there is a `solver`, it does the rows that give their wire C, which are most,
+    /// and the inversions.
     pub fn solve_with(&self, values: &mut [F], solver: Option<&dyn RowSolver<F>>) -> Result<(), Unsatisfied> {
         let variables = self.template.variables as usize;
         assert!(values.len().is_multiple_of(variables), "each instance has {variables} values");
@@ -141,8 +150,9 @@ impl<F: PrimeField> Program<F> {
                 }
                 Operation::SolveC { rows } => rows.clone().for_each(|row| instances.solve_c(row_at(row))),
                 Operation::SolveA { rows } => {
-                    instances.solve_a(rows.clone().map(row_at));
-                    rows.clone().for_each(|row| check(&mut instances, row));
+                    if instances.solve_a(rows.clone().map(row_at), solver) {
+                        rows.clone().for_each(|row| check(&mut instances, row));
+                    }
                 }
                 Operation::Check { row } => check(&mut instances, *row),
                 Operation::Hint(hint) => instances.run_hint(hint),
@@ -173,22 +183,30 @@ impl<'a, F: PrimeField> Instances<'a, F> {
         self.store_sums(c);
     }
 
-    /// `a = −(qb·b + qc·c + qk) / (qa + qm·b)`, or zero if the divisor is.
-    fn solve_a(&mut self, rows: impl Iterator<Item = (Gate<F>, [Variable; 3])> + Clone) {
+    /// `a = −(qb·b + qc·c + qk) / (qa + qm·b)`, or zero if the divisor is. Says whether any divisor was.
+    fn solve_a(
+        &mut self,
+        rows: impl Iterator<Item = (Gate<F>, [Variable; 3])> + Clone,
+        solver: Option<&dyn RowSolver<F>>,
+    ) -> bool {
         let mut inverses = Vec::new();
         for (gate, [_, b, _]) in rows.clone() {
             self.sums.fill(gate.qa);
             self.add_wire(gate.qm, b);
             inverses.extend(&self.sums);
         }
-        serial_batch_inversion_and_mul(&mut inverses, &F::NEG_ONE);
+        match solver {
+            Some(solver) => solver.invert(&mut inverses),
+            None => serial_batch_inversion_and_mul(&mut inverses, &F::ONE),
+        }
         for ((gate, [a, b, c]), inverses) in rows.zip(inverses.chunks(self.sums.len())) {
-            self.sums.fill(gate.qk);
-            self.add_wire(gate.qb, b);
-            self.add_wire(gate.qc, c);
+            self.sums.fill(-gate.qk);
+            self.add_wire(-gate.qb, b);
+            self.add_wire(-gate.qc, c);
             self.sums.iter_mut().zip(inverses).for_each(|(sum, inverse)| *sum *= inverse);
             self.store_sums(a);
         }
+        inverses.contains(&F::ZERO)
     }
 
     fn first_breaking(&mut self, (gate, [a, b, c]): (Gate<F>, [Variable; 3])) -> Option<usize> {

@@ -1,6 +1,6 @@
 //! What the parts of the circuit `rollup` cost, beside those of `payments`: the least time of several runs, on one thread.
 //!
-//! `cargo run --release -p tutti-payments --example measure_parts`
+//! `cargo run --release -p tutti-payments --example measure_parts -- [WORDS]`, to time only what has those words
 
 use std::hint::black_box;
 use std::time::Instant;
@@ -14,6 +14,7 @@ use tutti_payments::parts::{Fr, hash};
 use tutti_payments::{CHAIN_ID_DEFAULT, Params, Payments, Role, State, Traffic, generate};
 
 const ROWS_LOG2: u32 = 18;
+const RUNS: usize = 25;
 const SIGNATURES: usize = 4096;
 
 fn main() {
@@ -28,10 +29,9 @@ fn main() {
     let inputs = payments.split(&batch).unwrap().inputs;
 
     for backend in Backend::available() {
-        println!("\n{backend}");
         backend.run(1, || {
             time("a hash in a chain", 1000, || right[..1000].iter().copied().reduce(hash::compress));
-            for count in [2, 4, 16, 32, 63, 64, 256, SIGNATURES] {
+            for count in [2, 4, 16, 64, 255, 256, SIGNATURES] {
                 time(&format!("a hash among {count}"), count, || hash::compress_all(&left[..count], &right[..count]));
             }
             time("signing", SIGNATURES, || sign_all(&drafts));
@@ -49,10 +49,14 @@ fn main() {
 }
 
 fn time<T>(what: &str, count: usize, work: impl Fn() -> T) {
+    let what = format!("{}: {what}", Backend::current());
+    if std::env::args().nth(1).is_some_and(|words| !what.contains(&words)) {
+        return;
+    }
     let once = |_| {
         let start = Instant::now();
         black_box(work());
         start.elapsed()
     };
-    println!("{what:24}{:10.2} µs", (0..9).map(once).min().unwrap().as_secs_f64() * 1e6 / count as f64);
+    println!("{what:32}{:10.2} µs", (0..RUNS).map(once).min().unwrap().as_secs_f64() * 1e6 / count as f64);
 }

@@ -1,7 +1,7 @@
 //! Solving a slice's steps in vector lanes, with a payment in each.
 
 use tutti_circuit::{Gate, Program, Row, RowSolver, Steps, Unsatisfied, Witness};
-use tutti_kernels::{Assignment, Quintic, Scalar, Solver};
+use tutti_kernels::{Assignment, Quintic, Scalar, Solver, batch_invert};
 
 /// [`Steps::solve`], in lanes if the kernels can do that.
 pub(crate) fn solve<F: Scalar>(steps: &Steps<F>, witness: &mut Witness<F>) -> Result<(), Unsatisfied> {
@@ -30,5 +30,9 @@ impl<F: Scalar> RowSolver<F> for InLanes<F> {
         let assignment =
             |&Row { gate, wires: [a, b, c] }: &Row| Assignment { polynomial: gate, operands: [a, b], target: c };
         self.0.run(&Vec::from_iter(rows.iter().map(assignment)), values, variables);
+    }
+
+    fn invert(&self, values: &mut [F]) {
+        batch_invert(values);
     }
 }

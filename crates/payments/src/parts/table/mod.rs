@@ -82,3 +82,6 @@ pub(super) fn fit(multiples: &[Multiples]) -> Vec<[Fr; 3]> {
     };
     falls.into_iter().zip(inverses).map(table).collect()
 }
+
+#[cfg(test)]
+mod tests;
