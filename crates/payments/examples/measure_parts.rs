@@ -8,10 +8,9 @@ use std::time::Instant;
 use ark_ff::Field;
 use tutti_circuit::Circuit;
 use tutti_kernels::Backend;
-use tutti_payments::parts::group::Group;
 use tutti_payments::parts::signature::{Secret, sign_all, verify_all};
 use tutti_payments::parts::{Fr, hash};
-use tutti_payments::{CHAIN_ID_DEFAULT, Params, Payments, Role, State, Traffic, generate};
+use tutti_payments::{CHAIN_ID_DEFAULT, Design, Params, Payments, Role, RollupRules, State};
 
 const ROWS_LOG2: u32 = 18;
 const RUNS: usize = 25;
@@ -21,12 +20,8 @@ fn main() {
     let drafts = Vec::from_iter((1..=SIGNATURES as u64).map(|k| (Secret::from(k).inverse().unwrap(), Fr::from(k))));
     let signed = sign_all(&drafts);
     let (left, right): (Vec<_>, Vec<_>) = signed.iter().map(|signed| (signed.key, signed.signature.s)).unzip();
-    let group = Group::new(Group::places_max(ROWS_LOG2));
-
-    let params = Params::new(ROWS_LOG2, 4096, Some(1024)).with_best_cut::<Fr>(None).unwrap();
-    let payments = Payments::<Fr>::new(params).unwrap();
-    let batch = generate(&mut State::for_tests(1 << 14, CHAIN_ID_DEFAULT), &payments, Traffic::default());
-    let inputs = payments.split(&batch).unwrap().inputs;
+    let params = Params::new(ROWS_LOG2, 4096, Some(49_152));
+    let witnesses = [slices::<Fr>(params), slices::<RollupRules>(params.for_rollup())];
 
     for backend in Backend::available() {
         backend.run(1, || {
@@ -39,13 +34,24 @@ fn main() {
             for count in [8, 64, SIGNATURES] {
                 time(&format!("checking among {count}"), count, || verify_all(&signed[..count]));
             }
-            time("a group's witness", 1, || group.witness(Fr::ONE, &signed[..group.places() as usize]));
-            for role in [Role::Signatures, Role::Slots] {
-                let slice = (0..).find(|&slice| payments.role(slice) == role).unwrap();
-                time(&format!("payments: {role:?}"), 1, || payments.witness(slice, &inputs[slice as usize]).unwrap());
-            }
+            witnesses.iter().for_each(|time_witnesses| time_witnesses());
         });
     }
+}
+
+/// Gives what times the witness of a full hash slice, and of a full plain slice.
+fn slices<R: Design<Field = Fr>>(params: Params) -> Box<dyn Fn() + Sync> {
+    let circuit = Payments::<R>::new(params.with_best_cut::<R>(None).unwrap()).unwrap();
+    let mut state = State::<R>::for_tests(1 << 16, CHAIN_ID_DEFAULT);
+    let batch = state.pack(&state.make_up_payments(1, 1024, None), circuit.packing()).unwrap();
+    let inputs = circuit.split(&batch).unwrap().inputs;
+    Box::new(move || {
+        for (role, name) in [(Role::Slots, "hash"), (Role::Signatures, "plain")] {
+            let slice = (0..).find(|&slice| circuit.role(slice) == role).unwrap();
+            let what = format!("{}'s {name} slice", R::KIND);
+            time(&what, 1, || circuit.witness(slice, &inputs[slice as usize]).unwrap());
+        }
+    })
 }
 
 fn time<T>(what: &str, count: usize, work: impl Fn() -> T) {
@@ -58,5 +64,5 @@ fn time<T>(what: &str, count: usize, work: impl Fn() -> T) {
         black_box(work());
         start.elapsed()
     };
-    println!("{what:32}{:10.2} µs", (0..RUNS).map(once).min().unwrap().as_secs_f64() * 1e6 / count as f64);
+    println!("{what:36}{:10.2} µs", (0..RUNS).map(once).min().unwrap().as_secs_f64() * 1e6 / count as f64);
 }
