@@ -195,6 +195,7 @@ impl Node {
                 tokio::time::sleep(STAND_BY_TIME).await;
                 continue;
             }
+            info!("bidding to lead");
             let term = match self.ledger.bid().await {
                 Ok(term) => term,
                 Err(error) => {

@@ -14,8 +14,8 @@
 //! some of those may not reach this standby. So leadership moves only to a coordinator with more workers, and cannot
 //! go round for ever.
 //!
-//! **The leader is slow.** Its heartbeat says how long its calls to the ledger's copies take, and a standby that is far
-//! quicker takes over (journal/slow-leader.md).
+//! **The leader is slow.** It answers most coordinators' heartbeats far later than they answer each other's. The ledger
+//! says when that is so too (journal/slow-leader.md).
 
 use std::io::ErrorKind;
 use std::time::Duration;
@@ -25,7 +25,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
-use tutti_ledger::{Ledger, is_far_slower};
+use tutti_ledger::Ledger;
 use tutti_records::LeaderRecord;
 
 use crate::linked_workers::{Counts, LinkedWorkers};
@@ -42,35 +42,6 @@ const SHORTAGE_TIME_MIN: Duration = Duration::from_secs(2);
 /// depose each leader in turn, by linking only to the standbys.
 const GAIN_MIN: u32 = 2;
 
-/// If leading is itself what makes a coordinator slow, each replaces a slow leader no more often than this.
-const SLOW_TAKEOVER_GAP_MIN: Duration = Duration::from_secs(60);
-
-/// What a leader's heartbeat says of it.
-#[derive(Clone, Copy)]
-struct Beat {
-    workers: u32,
-    delay: Option<Duration>,
-}
-
-/// The last epoch whose leader this coordinator found slow, and when.
-#[derive(Default)]
-struct SlowLeaders(Option<(u64, Instant)>);
-
-impl SlowLeaders {
-    /// `delay` and `linked` are this standby's. A few workers may always be on their way in or
-    /// out, but the standby must have nearly as many as the leader, or the leader would take the seat back.
-    fn is_due(&mut self, leader: &LeaderRecord, beat: Beat, delay: Option<Duration>, linked: u32) -> bool {
-        let is_too_soon =
-            self.0.is_some_and(|(epoch, at)| epoch != leader.epoch && at.elapsed() < SLOW_TAKEOVER_GAP_MIN);
-        if is_too_soon || !is_far_slower(beat.delay, delay) || linked < beat.workers - beat.workers / 8 {
-            return false;
-        }
-        warn!(leader = leader.name, its_delay = ?beat.delay, own_delay = ?delay, "the leader's network or machine is slow");
-        self.0 = Some((leader.epoch, Instant::now()));
-        true
-    }
-}
-
 pub(crate) struct Takeover {
     workers_needed: u32,
     workers_expected: u32,
@@ -80,13 +51,11 @@ pub(crate) struct Takeover {
     dial: Option<AbortOnDropHandle<bool>>,
     /// The epoch whose leader is short of workers, and since when.
     shortage: Option<(u64, Instant)>,
-    slow_leaders: SlowLeaders,
 }
 
 impl Takeover {
     pub fn new(workers_needed: u32, workers_expected: u32) -> Self {
-        let slow_leaders = SlowLeaders::default();
-        Takeover { workers_needed, workers_expected, most_led: None, dial: None, shortage: None, slow_leaders }
+        Takeover { workers_needed, workers_expected, most_led: None, dial: None, shortage: None }
     }
 
     /// Returns when this coordinator should bid.
@@ -113,10 +82,15 @@ impl Takeover {
             self.shortage = None;
             return false;
         };
-        let beat = Beat { workers: heard.record.workers_linked, delay: heard.peer.delay };
-        let here = workers.counts(leader.epoch);
-        self.has_lost_workers(&leader, beat.workers, here)
-            || self.slow_leaders.is_due(&leader, beat, health.delay, here.linked)
+        let (linked_to_leader, here) = (heard.record.workers_linked, workers.counts(leader.epoch));
+        if self.has_lost_workers(&leader, linked_to_leader, here) {
+            return true;
+        }
+        let is_slow = has_nearly_as_many(here.linked, linked_to_leader) && ledger.is_leader_slow();
+        if is_slow {
+            warn!(leader = leader.name, "the leader's network or machine is slow");
+        }
+        is_slow
     }
 
     fn has_lost_workers(&mut self, leader: &LeaderRecord, linked_to_leader: u32, here: Counts) -> bool {
@@ -158,6 +132,11 @@ impl Takeover {
         self.dial.get_or_insert_with(|| AbortOnDropHandle::new(tokio::spawn(is_refused(leader.address.clone()))));
         false
     }
+}
+
+/// A few workers may always be on their way in or out. But a standby with many fewer than the leader would lose the seat again.
+fn has_nearly_as_many(linked: u32, linked_to_leader: u32) -> bool {
+    linked >= linked_to_leader - linked_to_leader / 8
 }
 
 async fn is_refused(address: String) -> bool {
@@ -205,16 +184,8 @@ mod tests {
     }
 
     #[test]
-    fn a_slow_leader_is_replaced_by_a_standby_with_its_workers_and_not_again_at_once() {
-        let mut slow_leaders = SlowLeaders::default();
-        let mut is_due = |epoch, leader_ms, linked| {
-            let leader = LeaderRecord { name: "leader".into(), address: String::new(), epoch };
-            let beat = Beat { workers: 16, delay: Some(Duration::from_millis(leader_ms)) };
-            slow_leaders.is_due(&leader, beat, Some(Duration::from_millis(2)), linked)
-        };
-        assert!(!is_due(1, 10, 16) && !is_due(1, 200, 10));
-        assert!(is_due(1, 200, 15) && is_due(1, 200, 15), "a bid that has failed is repeated");
-        assert!(!is_due(3, 200, 16));
+    fn a_slow_leader_is_replaced_only_by_a_standby_with_its_workers() {
+        assert!(has_nearly_as_many(15, 16) && !has_nearly_as_many(10, 16));
     }
 
     #[test]

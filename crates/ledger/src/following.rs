@@ -3,8 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep, timeout};
 use tutti_records::{UploadId, digest};
 use tutti_store::{Fault, RaceError, Store, race_as};
@@ -13,9 +11,9 @@ use crate::body::CHUNK_BYTES;
 use crate::cache::Cache;
 use crate::calls::MirrorLink;
 use crate::chain::Chain;
-use crate::copies::{ARCHIVE, Copies};
+use crate::copies::ARCHIVE;
 use crate::copying::Bounded;
-use crate::delay::DelaySamples;
+use crate::delay::RoundTrips;
 use crate::entry::Mark;
 use crate::error::{Error, Result};
 use crate::heartbeat::{Hints, Known, Role};
@@ -43,7 +41,7 @@ pub fn start(node: &Arc<Node>) {
     node.spawn(check_archive(node.clone()));
     node.spawn(race_archive(node.clone()));
     node.spawn(retry_bodies(node.clone()));
-    node.spawn(measure_delay(node.clone()));
+    node.spawn(notice_stalls(node.clone()));
     node.spawn(make_packs(node.clone()));
     node.spawn(keep_hints(node.clone()));
     node.spawn(notice_repairs(node.clone()));
@@ -64,10 +62,17 @@ async fn send_heartbeats(node: Arc<Node>, link: MirrorLink) {
         let (confirmed, role, next) = (beat.confirmed, beat.role, sleep(periods.heartbeat));
         beat.record = (digest(&record) != known.record).then_some(record);
         beat.hints = node.mirror.gossip.read(|it| (it.hints.version > known.hints).then(|| it.hints.clone()));
+        let sent = Instant::now();
         let answer = within(4 * periods.silence, link.beat(beat)).await;
+        let round_trip = node.awake_since(sent);
         known = answer.clone().unwrap_or_default();
         {
             let mut status = node.status.lock();
+            let round_trips = status.delays.0.entry(link.number).or_default();
+            match answer {
+                Ok(_) => round_trips.add(round_trip, periods),
+                Err(_) => *round_trips = RoundTrips::default(),
+            }
             let (at, fault) = status.mirrors.entry(link.number).or_default();
             (*at, *fault) =
                 answer.map_or_else(|fault| (*at, Some(fault.to_string())), |_| (Some(Instant::now()), None));
@@ -294,23 +299,11 @@ async fn retry_bodies(node: Arc<Node>) {
     }
 }
 
-async fn measure_delay(node: Arc<Node>) {
-    let mut samples = DelaySamples::default();
+async fn notice_stalls(node: Arc<Node>) {
     loop {
-        let delay = samples
-            .take(2 * node.options.periods.heartbeat, async {
-                timeout(PATIENCE, hear_most(&node.copies)).await == Ok(true)
-            })
-            .await;
-        let mut status = node.status.lock();
-        status.delay = delay.zip(status.archive_times).map(|(delay, [last, before])| delay + last.min(before));
+        sleep(node.options.periods.heartbeat).await;
+        node.stalls.lock().on_tick();
     }
-}
-
-async fn hear_most(copies: &Copies) -> bool {
-    let heads = FuturesUnordered::from_iter(copies.mirrors.iter().map(|link| link.head()));
-    let most = copies.mirrors.len() / 2 + 1;
-    heads.filter(|head| std::future::ready(head.is_ok())).take(most).count().await == most
 }
 
 /// Keeps the cache up with the chain, and makes each pack when it is due.

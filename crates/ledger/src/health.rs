@@ -23,7 +23,7 @@ pub struct Health {
     pub halt: Option<String>,
     /// The time since the archive last answered with this ledger's label.
     pub archive_silence: Duration,
-    /// The time since it last heard an able leader, or was one.
+    /// The time since it last heard an able leader, or was one, less its own stalls.
     pub leader_silence: Duration,
     /// The mirror of the able leader that it hears.
     pub leader: Option<u8>,
@@ -49,7 +49,6 @@ pub struct Peer {
     pub trouble: Option<String>,
     pub disk_trouble: Option<String>,
     pub warnings: Vec<String>,
-    pub delay: Option<Duration>,
     /// What it last announced.
     pub record: Bytes,
 }

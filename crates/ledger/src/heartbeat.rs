@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use tutti_records::{Digest, digest};
 
+use crate::delay::Lag;
 use crate::entry::Mark;
 
 /// A heartbeat that is older than this no longer says anything about its sender.
@@ -43,7 +44,10 @@ pub struct Heartbeat {
     pub trouble: Option<String>,
     pub disk_trouble: Option<String>,
     pub warnings: Vec<String>,
-    pub delay: Option<Duration>,
+    /// How long the archive lately takes to answer it.
+    pub archive_time: Option<Duration>,
+    /// The other coordinators that lag, as it sees them.
+    pub lagging: BTreeMap<u8, Lag>,
     /// These two are sent only if the receiver's last answer showed that it lacks them.
     pub record: Option<Bytes>,
     pub hints: Option<Hints>,

@@ -14,6 +14,7 @@ use tutti_store::{Endpoint, Fault, Store};
 use crate::append::Appender;
 use crate::cache::{self, Cache};
 use crate::copies::{ARCHIVE, Copies};
+use crate::delay::{Delays, Lag, RoundTrips};
 use crate::entry::Mark;
 use crate::error::{Error, Result};
 use crate::health::{Health, Peer};
@@ -24,6 +25,7 @@ use crate::mirror::Mirror;
 use crate::options::Options;
 use crate::quorum::MirrorSet;
 use crate::sources::Sources;
+use crate::stalls::Stalls;
 use crate::waiting::Signal;
 
 /// The archive counts as down once it has not answered for this long beyond the period of its probes.
@@ -36,6 +38,7 @@ pub struct Node {
     pub mirror: Arc<Mirror>,
     pub log: Log,
     pub status: Mutex<Status>,
+    pub stalls: Mutex<Stalls>,
     pub role: Signal<Role>,
     /// Raised whenever something lies beyond the confirmed entry, and nobody confirms it. A leader then writes a `Note`, which
     /// either passes it or ends the term.
@@ -74,10 +77,17 @@ pub struct Status {
     /// When this coordinator was last an able leader, or else the start.
     pub led: Instant,
     pub appender: Weak<Appender>,
-    pub delay: Option<Duration>,
+    pub delays: Delays,
     pub record: Bytes,
     /// By their subjects, each with the time at which it lapses.
     warnings: BTreeMap<&'static str, (String, Option<Instant>)>,
+}
+
+impl Status {
+    /// One slow probe shows nothing.
+    fn archive_time(&self) -> Option<Duration> {
+        self.archive_times.map(|[last, before]| last.min(before))
+    }
 }
 
 impl Node {
@@ -95,6 +105,7 @@ impl Node {
         let copies = copies.with_answers(options.number, mirror.clone());
         let own = copies.only(MirrorSet::from_iter([options.number])).mirrors[0].store();
         let sources = Sources::new([vec![own], others, vec![archive]].concat(), options.pack_entries);
+        let other_numbers = copies.mirrors.iter().map(|link| link.number).filter(|&number| number != options.number);
         let status = Status {
             archive_seen: Instant::now(),
             archive_times: None,
@@ -106,13 +117,14 @@ impl Node {
             cache_behind: None,
             led: Instant::now(),
             appender: Weak::new(),
-            delay: None,
+            delays: Delays(other_numbers.map(|number| (number, RoundTrips::default())).collect()),
             record: Bytes::new(),
             warnings: BTreeMap::new(),
         };
         let log = Log { earlier_ids: options.earlier_ids.clone(), ..Log::new(sources, options.cache.clone()) };
         let status = Mutex::new(status);
         Node {
+            stalls: Stalls::new(options.periods.heartbeat).into(),
             options,
             copies,
             disk,
@@ -291,7 +303,26 @@ impl Node {
         status.cache_behind.filter(|&since| !is_excused(since)).map(|_| cache::being_built().to_string())
     }
 
-    /// The able leader that is heard now, and the time since any was.
+    /// For how long this process has run since then. Only that time is held against another coordinator.
+    pub fn awake_since(&self, since: Instant) -> Duration {
+        self.stalls.lock().awake_since(since)
+    }
+
+    /// The other coordinators that lag.
+    pub fn lagging(&self) -> BTreeMap<u8, Lag> {
+        let archive_times = self.mirror.gossip.read(|gossip| {
+            let times = gossip.recent(HEARD_FOR).filter_map(|it| Some((it.beat.from, it.beat.archive_time?)));
+            BTreeMap::from_iter(times)
+        });
+        let (status, recent) = (self.status.lock(), |at| self.awake_since(at) < self.options.periods.silence);
+        let lag_of = |&other: &u8| {
+            let archive_times = archive_times.get(&other).copied().zip(status.archive_time());
+            Some((other, status.delays.lag_of(other, recent, archive_times)?))
+        };
+        status.delays.0.keys().filter_map(lag_of).collect()
+    }
+
+    /// The able leader that is heard now, and for how long this process has run since any was.
     pub fn leader(&self) -> (Option<u8>, Duration) {
         if matches!(self.role.get(), Role::Leading { .. }) && self.trouble().is_none() {
             // Trouble shows only a while after the other mirrors have fallen silent, and that while counts as silence too.
@@ -303,12 +334,12 @@ impl Node {
             status.led = most_answered.copied().unwrap_or_else(Instant::now);
             return (Some(self.options.number), Duration::ZERO);
         }
-        let led = self.status.lock().led.elapsed();
+        let led = self.status.lock().led;
         let epoch = self.log.chain().map_or(0, |chain| chain.state().epoch());
         self.mirror.gossip.read(|gossip| {
-            let Some((number, its_epoch, at)) = gossip.leader else { return (None, led) };
+            let Some((number, its_epoch, at)) = gossip.leader else { return (None, self.awake_since(led)) };
             let leads = its_epoch >= epoch && gossip.heard[&number].beat.role == Role::Leading { epoch: its_epoch };
-            ((leads && at.elapsed() < self.options.periods.silence).then_some(number), at.elapsed().min(led))
+            ((leads && at.elapsed() < self.options.periods.silence).then_some(number), self.awake_since(at.max(led)))
         })
     }
 
@@ -331,7 +362,7 @@ impl Node {
 
     /// This coordinator's heartbeat, without the parts that a receiver may have already.
     pub fn heartbeat(&self) -> Heartbeat {
-        let delay = self.status.lock().delay;
+        let archive_time = self.status.lock().archive_time();
         let trouble = self.trouble();
         Heartbeat {
             from: self.options.number,
@@ -344,7 +375,8 @@ impl Node {
             trouble,
             disk_trouble: self.mirror.disk_trouble(),
             warnings: self.warnings(),
-            delay,
+            archive_time,
+            lagging: self.lagging(),
             record: None,
             hints: None,
         }
@@ -354,14 +386,15 @@ impl Node {
         let beat = self.heartbeat();
         let others = self.mirror.gossip.read(|gossip| {
             let peer = |heard: &Heard| {
-                let Heartbeat { role, confirmed, trouble, disk_trouble, warnings, delay, .. } = heard.beat.clone();
+                let Heartbeat { role, confirmed, trouble, disk_trouble, warnings, .. } = heard.beat.clone();
                 let (leads, confirmed) = (matches!(role, Role::Leading { .. }), confirmed.map(|mark| mark.position));
                 let (silence, record) = (heard.at.elapsed(), heard.record.clone());
-                Peer { silence, confirmed, leads, trouble, disk_trouble, warnings, delay, record }
+                Peer { silence, confirmed, leads, trouble, disk_trouble, warnings, record }
             };
             gossip.heard.iter().map(|(&number, heard)| (number, peer(heard))).collect()
         });
         let archive_silence = self.status.lock().archive_seen.elapsed();
+        let mirrors_time = self.status.lock().delays.of_most();
         Health {
             ledger: self.copies.ledger.get().copied(),
             number: beat.from,
@@ -371,7 +404,7 @@ impl Node {
             leader_silence: beat.leader_silence,
             leader: self.leader().0,
             trouble: beat.trouble,
-            delay: beat.delay,
+            delay: mirrors_time.zip(beat.archive_time).map(|(mirrors, archive)| mirrors + archive),
             disk_trouble: beat.disk_trouble,
             warnings: beat.warnings,
             others,

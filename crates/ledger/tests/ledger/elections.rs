@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, advance, sleep, timeout};
 
 use crate::rig::*;
 
@@ -24,6 +24,81 @@ async fn a_standby_takes_over_from_a_silent_leader_within_a_second_and_from_no_o
     assert!(began.elapsed() < Duration::from_millis(700), "{:?}", began.elapsed());
     assert!(next.epoch() > term.epoch());
     assert_proven(&next, 2).await;
+}
+
+/// Returns once either standby would bid, for either reason.
+async fn until_accused(rig: &Rig) {
+    let (first, second) = (rig.ledger(1), rig.ledger(2));
+    tokio::select! {
+        () = first.vacancy() => {}
+        () = second.vacancy() => {}
+        () = until("a slow leader", async || first.is_leader_slow() || second.is_leader_slow()) => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn standbys_that_have_themselves_stood_still_accuse_no_leader() {
+    let (rig, _term) = Rig::led(3).await;
+    rig.whole().await;
+    let stalls = async {
+        for (stall_ms, awake_ms) in [(450, 1000), (1000, 1030), (1000, 1060), (20_000, 1090)] {
+            advance(Duration::from_millis(stall_ms)).await;
+            // The leader is the last to get a processor.
+            rig.hosts[0].delay_ms.store(60, SeqCst);
+            sleep(Duration::from_millis(100)).await;
+            rig.hosts[0].delay_ms.store(0, SeqCst);
+            sleep(Duration::from_millis(awake_ms)).await;
+        }
+    };
+    tokio::select! {
+        () = until_accused(&rig) => panic!("a sound leader is accused"),
+        () = stalls => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_in_a_slow_zone_is_replaced_as_soon_as_a_silent_one_and_not_again_at_once() {
+    let (rig, _term) = Rig::led(3).await;
+    rig.whole().await;
+    sleep(Duration::from_secs(3)).await;
+    rig.hosts[0].delay_ms.store(100, SeqCst);
+    timeout(Duration::from_millis(650), until_accused(&rig)).await.unwrap();
+    until("the first standby agrees", async || rig.ledger(1).is_leader_slow()).await;
+    let (_term, replaced) = (rig.ledger(1).bid().await.unwrap(), Instant::now());
+
+    rig.hosts[0].delay_ms.store(0, SeqCst);
+    sleep(Duration::from_secs(3)).await;
+    let _term = rig.ledger(0).bid().await.unwrap();
+    rig.hosts[0].delay_ms.store(100, SeqCst);
+    until("the other standby would bid", async || rig.ledger(2).is_leader_slow()).await;
+    until("the first would bid again", async || rig.ledger(1).is_leader_slow()).await;
+    assert!(replaced.elapsed() >= Duration::from_secs(60));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_standby_deposes_nobody_and_is_in_doubt_as_a_silent_one_is() {
+    let (rig, _term) = Rig::led(3).await;
+    rig.whole().await;
+    let leader = rig.ledger(0);
+    let doubts_within = async |ms| timeout(Duration::from_millis(ms), leader.until_another_is_in_doubt()).await.is_ok();
+    assert!(!doubts_within(60_000).await);
+    rig.hosts[2].delay_ms.store(100, SeqCst);
+    assert!(doubts_within(650).await);
+    assert!(timeout(Duration::from_secs(60), until_accused(&rig)).await.is_err());
+    assert!(!doubts_within(60_000).await, "that is no news");
+
+    rig.hosts[2].delay_ms.store(0, SeqCst);
+    sleep(Duration::from_secs(3)).await;
+    rig.cut_off(1, true);
+    assert!(doubts_within(350).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_own_way_to_the_archive_is_slow_is_replaced() {
+    let (rig, _term) = Rig::led(3).await;
+    rig.whole().await;
+    rig.hosts[0].archive.spoil(|_, _| Some(Spoil::Slow(Duration::from_millis(200))));
+    timeout(Duration::from_secs(4), until_accused(&rig)).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

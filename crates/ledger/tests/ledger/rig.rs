@@ -149,6 +149,8 @@ pub struct Host {
     /// This coordinator's own way to the archive.
     pub archive: Arc<Disk>,
     pub is_cut_off: AtomicBool,
+    /// What its network adds to each way.
+    pub delay_ms: AtomicU64,
     ledger: Mutex<Option<Ledger>>,
 }
 
@@ -160,12 +162,17 @@ struct Wire {
 #[async_trait]
 impl Endpoint for Wire {
     async fn call(&self, request: Bytes) -> Result<Bytes, Fault> {
-        sleep(Duration::from_millis(1)).await;
+        let delay_ms: u64 = self.from.iter().chain([&self.to]).map(|host| host.delay_ms.load(SeqCst)).sum();
+        sleep(Duration::from_millis(1 + delay_ms)).await;
         if self.from.iter().chain([&self.to]).any(|host| host.is_cut_off.load(SeqCst)) {
             std::future::pending::<()>().await;
         }
         let mirror = self.to.ledger.lock().as_ref().map(Ledger::mirror);
-        mirror.ok_or(Fault::Down("it is stopped".into()))?.call(request).await
+        let answer = mirror.ok_or(Fault::Down("it is stopped".into()))?.call(request).await;
+        if delay_ms > 0 {
+            sleep(Duration::from_millis(delay_ms)).await;
+        }
+        answer
     }
 }
 

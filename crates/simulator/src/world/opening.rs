@@ -78,9 +78,21 @@ impl World<'_> {
     }
 }
 
+/// How often a standby asks whether its leader is slow. A daemon asks twice as often.
+const LEADER_POLL_PERIOD: std::time::Duration = std::time::Duration::from_millis(50);
+
 pub(super) async fn lead(ledger: &Ledger) -> Term {
     loop {
-        ledger.vacancy().await;
+        let is_slow = async {
+            while !ledger.is_leader_slow() {
+                sleep(LEADER_POLL_PERIOD).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = ledger.vacancy() => {}
+            () = is_slow => {}
+        }
         if let Ok(term) = ledger.bid().await {
             return term;
         }
