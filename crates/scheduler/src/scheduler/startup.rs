@@ -8,6 +8,8 @@ use super::Scheduler;
 
 /// However long the fleet goes on growing, a stage waits at most this many of its quiet times after a worker is ready.
 const QUIET_TIMES_MAX: u32 = 10;
+/// The shortest quiet time is this part of the longest. It allows for a busy worker's wait for its processor.
+const QUIET_PART_MIN: u32 = 6;
 
 /// How far a new leader's start has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,7 +68,7 @@ impl Scheduler {
         if ready >= self.config.workers_expected || (ready > 0 && has_settled(tuning.quiet_before_keys)) {
             self.startup = Startup::Complete;
         } else if self.startup == Startup::Listening
-            && has_settled(tuning.quiet_before_proving)
+            && has_settled(self.quiet_before_proving())
             && self.queues.iter().any(|queue| self.slices_with_copies(queue.current_set(), 0) == 0)
         {
             self.startup = Startup::Proving;
@@ -74,5 +76,22 @@ impl Scheduler {
             return false;
         }
         true
+    }
+
+    /// When the leader may start proving if no more workers come, unless that time has passed.
+    pub(super) fn listening_ends_at(&self) -> Option<Duration> {
+        let at = self.growth.grew_at + self.quiet_before_proving();
+        (self.startup == Startup::Listening && at > self.now).then_some(at)
+    }
+
+    /// Workers that were linked to a standby all answer within a round trip of its term's start, and those that must dial come
+    /// over a longer time. So once most are there, the leader waits only as long again as those took. The rest are probably in
+    /// the zone that the last leader was lost with.
+    fn quiet_before_proving(&self) -> Duration {
+        let quiet_max = self.config.tuning.quiet_before_proving;
+        if 2 * self.growth.ready_max <= self.config.workers_expected {
+            return quiet_max;
+        }
+        (self.growth.grew_at - self.began_at).clamp(quiet_max / QUIET_PART_MIN, quiet_max)
     }
 }

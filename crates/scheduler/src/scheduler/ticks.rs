@@ -209,6 +209,7 @@ impl Scheduler {
     /// A plan has been made. It does only part of a tick's work, so no run of plans may put the tick off for long.
     pub(super) fn put_off_tick(&mut self) {
         self.tick_at = self.now.min(self.ticked_at + TICK_GAP_MAX) + self.tick_gap();
+        self.tick_at = self.tick_at.min(self.listening_ends_at().unwrap_or(Duration::MAX));
     }
 
     pub(super) fn tick_gap(&self) -> Duration {
