@@ -77,6 +77,7 @@ mod proof_system;
 mod real_keys;
 mod restart;
 mod roster;
+mod sent_bytes;
 mod splitters;
 mod stray;
 mod takeover;

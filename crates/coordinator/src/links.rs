@@ -25,6 +25,7 @@ use crate::leader::{Follower, Leader, News};
 use crate::link_threads::LinkThreads;
 use crate::node::Node;
 use crate::options::Options;
+use crate::sent_bytes::Uncharged;
 
 /// A worker that has this many lists of orders unread is cut off. One round of the largest batch gives it far fewer, and an
 /// order takes little memory of its own, since inputs are shared.
@@ -155,20 +156,21 @@ async fn serve_worker(node: &Node, hello: &Hello, link: Link, admission: &Admiss
         }
     };
     let read = async {
-        let mut recent_replies = RecentReplies::default();
+        let (mut recent_replies, mut uncharged) = (RecentReplies::default(), Uncharged::default());
         let room = Arc::new(Semaphore::new(UNHANDLED_BYTES_MAX));
         loop {
             // The reports that came together go to the scheduler together.
             let (mut next, mut reports) = (Some(receiver.receive().await?), Vec::new());
             while let Some(message) = next {
+                let bytes = receiver.last_frame_bytes() as u64;
                 match message {
-                    Up::Report(report) => recent_replies.remember(reports.push_mut(report)),
+                    Up::Report(report) => recent_replies.remember(&reports.push_mut((report, bytes)).0),
                     Up::Delta(delta) => match recent_replies.decode(delta) {
-                        Some(report) => reports.push(report),
+                        Some(report) => reports.push((report, bytes)),
                         None => return Err(Error::Refused("a reply does not match its digest".into())),
                     },
                     Up::KnownTag(known) => match recent_replies.decode_tag(known) {
-                        Some(report) => reports.push(report),
+                        Some(report) => reports.push((report, bytes)),
                         None => return Err(Error::Refused("a report names a tag that was never sent".into())),
                     },
                     Up::LedIn(epoch) => entry.note_led_in(epoch),
@@ -177,6 +179,7 @@ async fn serve_worker(node: &Node, hello: &Hello, link: Link, admission: &Admiss
                         drop(following.take());
                         reports.clear();
                         received.take();
+                        uncharged = Uncharged::default();
                         let leader = node.leader().filter(|leader| leader.term.epoch() == epoch);
                         following = leader
                             .map(|leader| Following { link: leader.join(hello, follower.clone(), threads), leader });
@@ -185,10 +188,11 @@ async fn serve_worker(node: &Node, hello: &Hello, link: Link, admission: &Admiss
                 next = receiver.receive_buffered()?;
             }
             if let Some(Following { leader, link }) = following.as_ref().filter(|_| !reports.is_empty()) {
-                let bytes = received.take();
+                uncharged.charge(received.take(), &mut reports);
+                let bytes: u64 = reports.iter().map(|(_, bytes)| bytes).sum();
                 let memory = (bytes as usize + reports.capacity() * size_of::<Report>()).min(UNHANDLED_BYTES_MAX);
                 let _room = room.clone().acquire_many_owned(memory as u32).await.expect("it is never closed");
-                leader.post(News::Reports { link: *link, reports, bytes, _room });
+                leader.post(News::Reports { link: *link, reports, _room });
             }
         }
     };

@@ -56,12 +56,13 @@ pub struct Receiver<R> {
     buffer: Vec<u8>,
     /// How much of the buffer has been given out as messages.
     taken: usize,
+    last_frame_bytes: usize,
 }
 
 impl<R: AsyncRead + Unpin> Receiver<R> {
     /// Wraps the reading half of a stream.
     pub fn new(stream: R, frame_bytes_max: usize) -> Self {
-        Receiver { stream, frame_bytes_max, buffer: Vec::new(), taken: 0 }
+        Receiver { stream, frame_bytes_max, buffer: Vec::new(), taken: 0, last_frame_bytes: 0 }
     }
 
     /// Changes the bound, as when the peer has been accepted.
@@ -89,8 +90,13 @@ impl<R: AsyncRead + Unpin> Receiver<R> {
     pub fn receive_buffered<T: DeserializeOwned>(&mut self) -> Result<Option<T>, Error> {
         let Some((start, length)) = self.next_frame()? else { return Ok(None) };
         let Some(body) = self.buffer[start..].get(..length) else { return Ok(None) };
-        self.taken = start + length;
+        (self.last_frame_bytes, self.taken) = (start + length - self.taken, start + length);
         Ok(Some(postcard::from_bytes(body)?))
+    }
+
+    /// The size of the message that was last received, with its length.
+    pub fn last_frame_bytes(&self) -> usize {
+        self.last_frame_bytes
     }
 
     /// Where in the buffer the next message starts, and its length, once that has come.

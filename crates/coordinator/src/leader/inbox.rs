@@ -20,11 +20,10 @@ const NEWS_PER_TURN_MAX: usize = 128;
 
 /// What a link has to tell the scheduler.
 pub(crate) enum News {
-    /// The worker has written `bytes` since its last reports. The permit bounds what one link has in the inbox.
+    /// Each report has the bytes that it took on the socket. The permit bounds what one link has in the inbox.
     Reports {
         link: LinkId,
-        reports: Vec<Report>,
-        bytes: u64,
+        reports: Vec<(Report, u64)>,
         _room: OwnedSemaphorePermit,
     },
     Left(LinkId),
@@ -55,9 +54,9 @@ impl Leader {
         let mut state = self.lock();
         for news in turn {
             match news {
-                News::Reports { link, reports, mut bytes, .. } => {
-                    for report in reports {
-                        self.apply(&mut state, Event::Report { link, report, bytes: std::mem::take(&mut bytes) });
+                News::Reports { link, reports, .. } => {
+                    for (report, bytes) in reports {
+                        self.apply(&mut state, Event::Report { link, report, bytes });
                     }
                 }
                 News::Left(link) => {
