@@ -239,7 +239,11 @@ impl Node {
     }
 
     async fn begin_to_lead(&self, term: &Term) -> anyhow::Result<Arc<Leader>> {
-        term.submit(Request::Bind(self.keyring.first_key_digest())).await?.changed()?;
+        // A request that changes nothing would still wait for a fresh check.
+        let key = self.keyring.first_key_digest();
+        if term.view().state().binding() != Some(key) {
+            term.submit(Request::Bind(key)).await?.changed()?;
+        }
         // No worker that was revoked before this term may get an order in it.
         self.reconcile_revocations(term).await?;
         Leader::begin(self.context.clone(), term.clone()).await

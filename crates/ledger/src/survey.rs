@@ -28,6 +28,7 @@ use crate::waiting::{PATIENCE, within};
 pub struct Grace(Duration);
 
 impl Grace {
+    pub const NONE: Grace = Grace(Duration::ZERO);
     pub const BRIEF: Grace = Grace(Duration::from_millis(20));
     pub const AMPLE: Grace = Grace(Duration::from_secs(2));
 }

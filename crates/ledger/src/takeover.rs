@@ -48,8 +48,14 @@ impl Takeover<'_> {
     }
 
     /// Reads the archive and most mirrors, fills the archive, and appends a `Term`, unless it `yields` to the last leader there.
-    pub async fn bid(&self, name: &str, address: &str, yields: impl Fn(&LeaderRecord) -> bool) -> Result<Bid> {
-        let (survey, findings) = match self.survey(Grace::BRIEF).await {
+    pub async fn bid(
+        &self,
+        name: &str,
+        address: &str,
+        grace: Grace,
+        yields: impl Fn(&LeaderRecord) -> bool,
+    ) -> Result<Bid> {
+        let (survey, findings) = match self.survey(grace).await {
             Ok((survey, findings)) if findings.takeover().is_some() => (survey, findings),
             Err(error @ Error::Unavailable(_)) => return Err(error),
             _ => self.survey(Grace::AMPLE).await?,
