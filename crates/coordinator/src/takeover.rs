@@ -32,7 +32,7 @@ use crate::linked_workers::{Counts, LinkedWorkers};
 use crate::roster::OtherCoordinator;
 
 /// How often a standby looks at its leader. That asks no other node.
-const POLL_PERIOD: Duration = Duration::from_millis(25);
+const POLL_PERIOD: Duration = Duration::from_millis(10);
 
 /// One attempt to reach the leader's port takes this long unless it is refused, which bounds how often it is dialled.
 const DIAL_TIME: Duration = Duration::from_millis(150);

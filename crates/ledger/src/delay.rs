@@ -44,6 +44,8 @@ pub enum Lag {
 pub struct RoundTrips {
     /// When each ended, and how long it took, the latest first.
     latest: VecDeque<(Instant, Duration)>,
+    /// When the heartbeat was sent that has no answer yet.
+    pub unanswered_since: Option<Instant>,
     for_seconds: Option<Duration>,
     block_means: VecDeque<Duration>,
     /// The total and the count of the block that is filling.
@@ -53,6 +55,7 @@ pub struct RoundTrips {
 impl RoundTrips {
     /// Each confirmation brings a heartbeat too. Those are left out, so that a span lasts as long for a busy ledger.
     pub fn add(&mut self, time: Duration, periods: Periods) {
+        self.unanswered_since = None;
         let began = |&(ended, time): &(Instant, Duration)| ended - time;
         let sample = (Instant::now(), time);
         if self.latest.front().is_some_and(|last| began(&sample) < began(last) + periods.heartbeat * 3 / 4) {
@@ -71,11 +74,13 @@ impl RoundTrips {
         }
     }
 
-    /// The quickest of those that are `recent`, and of the last two. A coordinator that has stopped answering is not slow but silent.
-    fn at_once(&self, recent: &impl Fn(Instant) -> bool) -> Option<Duration> {
-        let count = self.latest.iter().take_while(|&&(ended, _)| recent(ended)).count();
-        let times = self.latest.iter().take(count.max(2)).map(|&(_, time)| time);
-        times.min().filter(|_| count > 0 && self.latest.len() >= 2)
+    /// The quickest of those that have ended within `span`. If that is only one, it must be borne out by the one before it, or by
+    /// the one under way. If it is none, the coordinator is not slow but silent.
+    fn at_once(&self, span: Duration, age: &impl Fn(Instant) -> Duration) -> Option<Duration> {
+        let recent = self.latest.iter().take_while(|&&(ended, _)| age(ended) < span).map(|&(_, time)| time);
+        let quickest = recent.min()?;
+        let neighbour = self.latest.get(1).map(|&(_, time)| time).max(self.unanswered_since.map(age))?;
+        Some(quickest.min(neighbour))
     }
 
     fn for_long(&self) -> Option<Duration> {
@@ -99,12 +104,13 @@ impl Delays {
         times.get(self.0.len().div_ceil(2)).copied()
     }
 
-    /// Whether another coordinator lags. `recent` spans the silence after which a leader is replaced anyway. `archive_times` are
-    /// that coordinator's and this one's, and change only over seconds.
+    /// Whether another coordinator lags. The shortest span is the `silence` after which a leader is replaced anyway, by the clock
+    /// that gives `age`. `archive_times` are that coordinator's and this one's, and change only over seconds.
     pub fn lag_of(
         &self,
         other: u8,
-        recent: impl Fn(Instant) -> bool,
+        silence: Duration,
+        age: impl Fn(Instant) -> Duration,
         archive_times: Option<(Duration, Duration)>,
     ) -> Option<Lag> {
         let is_far_slower = |span: &dyn Fn(&RoundTrips) -> Option<Duration>, (its_extra, own_extra), gap_min| {
@@ -112,7 +118,7 @@ impl Delays {
             times.is_some_and(|(its, own)| its + its_extra >= (own + own_extra) * RATIO_MIN + gap_min)
         };
         let none = (Duration::ZERO, Duration::ZERO);
-        if is_far_slower(&|trips| trips.at_once(&recent), none, GAP_MIN_AT_ONCE)
+        if is_far_slower(&|trips| trips.at_once(silence, &age), none, GAP_MIN_AT_ONCE)
             || is_far_slower(&|trips| trips.for_seconds, archive_times.unwrap_or(none), GAP_MIN_FOR_SECONDS)
         {
             return Some(Lag::Grave);
@@ -138,6 +144,7 @@ mod tests {
             let mut ms = ms.iter().copied().cycle();
             loop {
                 let time = Duration::from_millis(if Instant::now() < fault { 1 } else { ms.next().unwrap() });
+                delays.borrow_mut().0.get_mut(&number).unwrap().unanswered_since = Some(Instant::now());
                 sleep(time).await;
                 delays.borrow_mut().0.get_mut(&number).unwrap().add(time, periods);
                 sleep(periods.heartbeat.saturating_sub(time)).await;
@@ -145,7 +152,7 @@ mod tests {
         };
         let look = async {
             loop {
-                if let Some(lag) = delays.borrow().lag_of(0, |at| at.elapsed() < periods.silence, None) {
+                if let Some(lag) = delays.borrow().lag_of(0, periods.silence, |at| at.elapsed(), None) {
                     return (lag, fault.elapsed().as_millis());
                 }
                 sleep(Duration::from_millis(10)).await;
@@ -163,9 +170,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn the_slower_a_leader_is_the_sooner_it_lags() {
-        assert!(matches!(lag(&[200], &[1]).await, Some((Lag::Grave, ..=500))));
+        assert!(matches!(lag(&[200], &[1]).await, Some((Lag::Grave, ..=350))));
         assert!(matches!(lag(&[60], &[1]).await, Some((Lag::Grave, 1000..=2000))));
-        assert!(matches!(lag(&[400, 1, 1], &[1]).await, Some((Lag::Grave, 1000..=4000))), "it is often paused");
+        assert!(matches!(lag(&[300, 1, 1], &[1]).await, Some((Lag::Grave, 1000..=4000))), "it is often paused");
     }
 
     #[tokio::test(start_paused = true)]

@@ -53,17 +53,19 @@ pub fn start(node: &Arc<Node>) {
     });
 }
 
-/// Sends a heartbeat in each period, and at once when the confirmed entry or the role changes.
+/// Sends a heartbeat in each period, and at once when the confirmed entry, the role or those that lag change.
 async fn send_heartbeats(node: Arc<Node>, link: MirrorLink) {
     let (periods, mut known) = (node.options.periods, Known::default());
     loop {
         let record = node.status.lock().record.clone();
         let mut beat = node.heartbeat();
         let (confirmed, role, next) = (beat.confirmed, beat.role, sleep(periods.heartbeat));
+        let lagging = beat.lagging.clone();
         beat.record = (digest(&record) != known.record).then_some(record);
         beat.hints = node.mirror.gossip.read(|it| (it.hints.version > known.hints).then(|| it.hints.clone()));
         let sent = Instant::now();
-        let answer = within(4 * periods.silence, link.beat(beat)).await;
+        node.status.lock().delays.0.entry(link.number).or_default().unanswered_since = Some(sent);
+        let answer = within(6 * periods.silence, link.beat(beat)).await;
         let round_trip = node.awake_since(sent);
         known = answer.clone().unwrap_or_default();
         {
@@ -82,6 +84,7 @@ async fn send_heartbeats(node: Arc<Node>, link: MirrorLink) {
             () = next => {}
             _ = node.log.until(|chain| Some(chain.head()) != confirmed) => {}
             () = node.role.until(|now| *now != role) => {}
+            () = node.lagging.until(|now| *now != lagging) => {}
         }
     }
 }

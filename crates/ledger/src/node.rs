@@ -40,6 +40,8 @@ pub struct Node {
     pub status: Mutex<Status>,
     pub stalls: Mutex<Stalls>,
     pub role: Signal<Role>,
+    /// What [`Node::find_lagging`] last found.
+    pub lagging: Signal<BTreeMap<u8, Lag>>,
     /// Raised whenever something lies beyond the confirmed entry, and nobody confirms it. A leader then writes a `Note`, which
     /// either passes it or ends the term.
     pub doubts: Signal<u64>,
@@ -132,6 +134,7 @@ impl Node {
             log,
             status,
             role: Signal::default(),
+            lagging: Signal::default(),
             doubts: Signal::default(),
             is_surveyed: Signal::default(),
             is_probed: Signal::default(),
@@ -266,7 +269,7 @@ impl Node {
 
     /// The mirrors that have lately taken a heartbeat, and this one.
     pub fn reachable(&self) -> MirrorSet {
-        let is_recent = |at: &Option<Instant>| at.is_some_and(|at| at.elapsed() < 2 * self.options.periods.silence);
+        let is_recent = |at: &Option<Instant>| at.is_some_and(|at| at.elapsed() < 3 * self.options.periods.silence);
         let status = self.status.lock();
         status
             .mirrors
@@ -308,18 +311,22 @@ impl Node {
         self.stalls.lock().awake_since(since)
     }
 
-    /// The other coordinators that lag.
-    pub fn lagging(&self) -> BTreeMap<u8, Lag> {
+    /// Finds the other coordinators that lag.
+    pub fn find_lagging(&self) -> BTreeMap<u8, Lag> {
         let archive_times = self.mirror.gossip.read(|gossip| {
             let times = gossip.recent(HEARD_FOR).filter_map(|it| Some((it.beat.from, it.beat.archive_time?)));
             BTreeMap::from_iter(times)
         });
-        let (status, recent) = (self.status.lock(), |at| self.awake_since(at) < self.options.periods.silence);
+        let (status, silence) = (self.status.lock(), self.options.periods.silence);
         let lag_of = |&other: &u8| {
             let archive_times = archive_times.get(&other).copied().zip(status.archive_time());
-            Some((other, status.delays.lag_of(other, recent, archive_times)?))
+            Some((other, status.delays.lag_of(other, silence, |at| self.awake_since(at), archive_times)?))
         };
-        status.delays.0.keys().filter_map(lag_of).collect()
+        let lagging = status.delays.0.keys().filter_map(lag_of).collect();
+        if self.lagging.read(|before| *before != lagging) {
+            self.lagging.set(lagging);
+        }
+        self.lagging.get()
     }
 
     /// The able leader that is heard now, and for how long this process has run since any was.
@@ -376,7 +383,7 @@ impl Node {
             disk_trouble: self.mirror.disk_trouble(),
             warnings: self.warnings(),
             archive_time,
-            lagging: self.lagging(),
+            lagging: self.find_lagging(),
             record: None,
             hints: None,
         }

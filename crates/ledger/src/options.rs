@@ -46,7 +46,8 @@ pub struct Options {
 pub struct Periods {
     /// Between two heartbeats.
     pub heartbeat: Duration,
-    /// How long most coordinators must have heard no able leader before one bids.
+    /// How long most coordinators must have heard no able leader before one bids. It allows for a heartbeat that TCP sends
+    /// again after 200 ms, and is about what the members take to replace a leader of their own.
     pub silence: Duration,
     /// Between two readings of the archive's label.
     pub probe: Duration,
@@ -80,7 +81,7 @@ impl Default for Periods {
     fn default() -> Self {
         Self {
             heartbeat: Duration::from_millis(100),
-            silence: Duration::from_millis(500),
+            silence: Duration::from_millis(350),
             probe: Duration::from_secs(1),
             tend: Duration::from_secs(10),
             tend_packs: Duration::from_secs(600),

@@ -72,7 +72,7 @@ fn wait_before_bid(node: &Node) -> Option<Duration> {
 /// How the leader lags for most coordinators, if this one lags for none of those, could lead, and hears of no bid.
 pub fn leaders_lag(node: &Node) -> Option<Lag> {
     let (number, leader, mirrors) = (node.options.number, node.leader().0?, mirrors(node));
-    let own = node.lagging().get(&leader).copied().filter(|_| node.trouble().is_none())?;
+    let own = node.find_lagging().get(&leader).copied().filter(|_| node.trouble().is_none())?;
     node.mirror.gossip.read(|gossip| {
         let others = || gossip.recent(node.options.periods.silence / 2).map(|heard| &heard.beat);
         let is_agreed = |&lag: &Lag| {
@@ -84,10 +84,11 @@ pub fn leaders_lag(node: &Node) -> Option<Lag> {
     })
 }
 
-/// The other coordinators that lag gravely, or have not answered for half of the silence that deposes a leader.
+/// The other coordinators that lag gravely, or have answered none of the last two heartbeats.
 pub fn in_doubt(node: &Node) -> MirrorSet {
-    let slow = node.lagging().into_iter().filter(|&(_, lag)| lag == Lag::Grave).map(|(number, _)| number);
-    let is_silent = |at: Option<Instant>| at.is_none_or(|at| node.awake_since(at) > node.options.periods.silence / 2);
+    let slow = node.find_lagging().into_iter().filter(|&(_, lag)| lag == Lag::Grave).map(|(number, _)| number);
+    let is_silent =
+        |at: Option<Instant>| at.is_none_or(|at| node.awake_since(at) > node.options.periods.heartbeat * 5 / 2);
     let status = node.status.lock();
     status.mirrors.iter().filter(|(_, (at, _))| is_silent(*at)).map(|(&number, _)| number).chain(slow).collect()
 }

@@ -8,7 +8,7 @@ use tokio::time::{Instant, advance, sleep, timeout};
 use crate::rig::*;
 
 #[tokio::test(start_paused = true)]
-async fn a_standby_takes_over_from_a_silent_leader_within_a_second_and_from_no_other() {
+async fn a_standby_takes_over_from_a_silent_leader_at_once_and_from_no_other() {
     let (rig, term) = Rig::led(3).await;
     prove(&term, 1..=2).await;
     assert!(timeout(Duration::from_secs(60), rig.ledger(1).vacancy()).await.is_err());
@@ -21,7 +21,7 @@ async fn a_standby_takes_over_from_a_silent_leader_within_a_second_and_from_no_o
     rig.cut_off(0, true);
     let began = Instant::now();
     let next = rig.lead(1).await;
-    assert!(began.elapsed() < Duration::from_millis(700), "{:?}", began.elapsed());
+    assert!(began.elapsed() < Duration::from_millis(400), "{:?}", began.elapsed());
     assert!(next.epoch() > term.epoch());
     assert_proven(&next, 2).await;
 }
@@ -62,7 +62,7 @@ async fn a_leader_in_a_slow_zone_is_replaced_as_soon_as_a_silent_one_and_not_aga
     rig.whole().await;
     sleep(Duration::from_secs(3)).await;
     rig.hosts[0].delay_ms.store(100, SeqCst);
-    timeout(Duration::from_millis(650), until_accused(&rig)).await.unwrap();
+    timeout(Duration::from_millis(450), until_accused(&rig)).await.unwrap();
     until("the first standby agrees", async || rig.ledger(1).is_leader_slow()).await;
     let (_term, replaced) = (rig.ledger(1).bid().await.unwrap(), Instant::now());
 
@@ -83,7 +83,7 @@ async fn a_slow_standby_deposes_nobody_and_is_in_doubt_as_a_silent_one_is() {
     let doubts_within = async |ms| timeout(Duration::from_millis(ms), leader.until_another_is_in_doubt()).await.is_ok();
     assert!(!doubts_within(60_000).await);
     rig.hosts[2].delay_ms.store(100, SeqCst);
-    assert!(doubts_within(650).await);
+    assert!(doubts_within(500).await);
     assert!(timeout(Duration::from_secs(60), until_accused(&rig)).await.is_err());
     assert!(!doubts_within(60_000).await, "that is no news");
 

@@ -78,7 +78,7 @@ impl World<'_> {
     }
 }
 
-/// How often a standby asks whether its leader is slow. A daemon asks twice as often.
+/// How often a standby asks whether its leader is slow. A daemon asks more often, which would slow every run.
 const LEADER_POLL_PERIOD: std::time::Duration = std::time::Duration::from_millis(50);
 
 pub(super) async fn lead(ledger: &Ledger) -> Term {

@@ -11,7 +11,7 @@ fn has_seen_a_death(cluster: &Cluster) -> bool {
 
 #[tokio::test]
 async fn a_killed_leader_is_known_to_be_dead_and_a_paused_one_is_not() {
-    let cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
+    let mut cluster = Cluster::start(&format!("{TINY} --coordinators 3")).await;
     let paused = cluster.client.status().await.unwrap().leader;
     signal(cluster.pid(&paused), Signal::STOP);
     cluster.prove(1).await;
@@ -19,9 +19,18 @@ async fn a_killed_leader_is_known_to_be_dead_and_a_paused_one_is_not() {
     cluster.prove(2).await;
     assert!(!has_seen_a_death(&cluster));
 
-    cluster.end(&cluster.client.status().await.unwrap().leader, Signal::KILL).await;
-    cluster.prove(3).await;
-    assert!(has_seen_a_death(&cluster));
+    // On a busy machine the leader's silence may depose it before its workers have told of its death.
+    let mut seed = 2;
+    eventually("a standby has seen a death", async || {
+        let killed = cluster.leader().await;
+        cluster.end(&killed, Signal::KILL).await;
+        seed += 1;
+        cluster.prove(seed).await;
+        cluster.restart(&killed, &[]);
+        cluster.ready().await;
+        has_seen_a_death(&cluster)
+    })
+    .await;
 }
 
 #[tokio::test]
@@ -94,11 +103,11 @@ async fn a_slow_leader_gives_way() {
     let has_given_way = || logged("the leader's network or machine is slow") > 0;
     eventually("a standby has replaced a slow leader", async || {
         let leader = cluster.client.status().await.unwrap().leader;
-        for _ in (0..30).take_while(|_| !has_given_way()) {
+        for _ in (0..60).take_while(|_| !has_given_way()) {
             signal(cluster.pid(&leader), Signal::STOP);
-            tokio::time::sleep(std::time::Duration::from_millis(400)).await;
+            tokio::time::sleep(std::time::Duration::from_millis(200)).await;
             signal(cluster.pid(&leader), Signal::CONT);
-            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
         }
         cluster.prove(1).await;
         has_given_way()
