@@ -30,7 +30,7 @@ from datetime import datetime
 from pathlib import Path
 from typing import Any
 
-SETUP = "--insecure-test-keys --curve bn254 --circuit random-plain --slices 16 --rows-log2 10"
+SETUP = "--curve bn254 --circuit random-plain --slices 16 --rows-log2 10"
 MACHINES, WORKERS, CALM_BATCHES = range(3), 6, 11
 OUTSIDE = 3  # The network of the workers and the client.
 INSIDE = "TAKEOVER_BENCH_ISOLATED"
@@ -107,12 +107,12 @@ class Network:
 
 
 class Cluster:
-    def __init__(self, program: Path, has_members: bool) -> None:
+    def __init__(self, program: Path, setup: str, has_members: bool) -> None:
         self.program, self.network = program, Network()
         self.commands: dict[str, str] = {}
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
         mirrors, members = (",".join(f"{address(k)}:{port}" for k in MACHINES) for port in (7701, 7702))
-        self.tutti(f"setup --dir . {SETUP}")
+        self.tutti(f"setup --dir . --insecure-test-keys {setup}")
         self.tutti("generate --dir . --seed 1 --out batch")
         for k in MACHINES if has_members else []:
             self.add(f"m{k}", k, f"ledger --member {k} --members {members}")
@@ -125,7 +125,7 @@ class Cluster:
             own = f"{address(k)}:7701"
             self.add(f"c{k}", k, f"coordinator --api {address(k)}:7700 --listen {own} --advertise {own} {flags}")
         for k in range(WORKERS):
-            flags = f"--host w{k} --zone z{k % len(MACHINES)} --threads 1 --memory 600"
+            flags = f"--host w{k} --zone z{k % len(MACHINES)} --threads 1"
             self.add(f"w{k}", OUTSIDE, f"worker --coordinators {mirrors} --keys keys {flags}")
 
     def line(self, network: int) -> str:
@@ -186,8 +186,8 @@ class Cluster:
     def prove(self) -> float:
         """The wait, in seconds."""
         urls, began = ",".join(f"http://{address(k)}:7700" for k in MACHINES), time.monotonic()
-        key = os.urandom(8).hex()
-        self.tutti(f"submit batch --wait --url {urls} --token-file credentials/token --idempotency-key {key}")
+        flags = f"--url {urls} --token-file credentials/token --idempotency-key {os.urandom(8).hex()}"
+        self.tutti(f"submit batch --wait --rewind {flags}")
         return time.monotonic() - began
 
     def logged(self, words: str, since: float, machines: list[int]) -> list[float]:
@@ -268,9 +268,10 @@ def time_faults(cluster: Cluster, faults: list[str], count: int) -> None:
             trials.extend(filter(None, [try_once(cluster, fault, calm_s)]))
         saved, unsaved = ([it.added_s for it in trials if it.was_saved == was] for was in (True, False))
         steps = (f"{step} {spread([it.steps_s[step] for it in trials if step in it.steps_s])}" for step in STEPS)
-        print(f"{fault}: calm {1e3 * calm_s:.0f}, adds {spread(saved + unsaved)}", end=" ")
-        print(f"({len(saved)} saved {spread(saved)}, {len(unsaved)} not {spread(unsaved)});", *steps, flush=True)
-    print("Each figure is median/worst, in ms. A step's time counts from the fault.")
+        each = (" ".join(f"{1e3 * added:.0f}" for added in sorted(group)) for group in (saved, unsaved))
+        added = f"{spread(saved + unsaved)} ({' | '.join(each)})"
+        print(f"{fault}: calm {1e3 * calm_s:.0f}, adds {added};", *steps, flush=True)
+    print("All are ms, and a pair is median/worst. Batches before the bar had been saved. Steps count from the fault.")
 
 
 def spread(seconds: list[float]) -> str:
@@ -308,6 +309,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--program", type=Path, default=Path(__file__).parents[1] / "target/release/tutti")
     parser.add_argument("--members", action="store_true", help="keep the archive on members, and not in a folder")
+    parser.add_argument("--setup", default=SETUP, help="the flags of `tutti setup`")
     parser.add_argument("--keep", type=Path, help="a new folder for the cluster and its logs, which is kept")
     commands = parser.add_subparsers(dest="command", required=True)
     faults, handover, calm = map(commands.add_parser, ["faults", "handover", "calm"])
@@ -327,7 +329,7 @@ def main() -> None:
             options.keep.mkdir()
         os.chdir(options.keep or scratch)
         os.environ["XDG_CACHE_HOME"] = os.path.abspath("cache")
-        cluster = Cluster(program, options.members)
+        cluster = Cluster(program, options.setup, options.members)
         if options.command == "calm":
             count_changes(cluster, options.minutes)
         else:

@@ -14,7 +14,7 @@ from clients import RECOVERY_S_MAX
 from cluster import kill, start
 from operations import ask_until
 
-# A slow zone's nodes are stopped for so long, again and again. That is less than any timeout that ends a leadership.
+# A slow zone's nodes are stopped for so long, again and again. Some stops end a leadership, and some only slow it.
 STOPPED_S, RUNNING_S = 0.4, 0.05
 
 

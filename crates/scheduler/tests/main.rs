@@ -14,6 +14,7 @@ mod hostile;
 mod keys;
 mod liars;
 mod probes;
+mod startup;
 mod status;
 mod tags;
 mod ticks;
