@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times what the loss of the leader adds to a batch's wait, on real processes: journal/failover.md. It needs root.
+"""Times what the loss of the leader adds to a batch's wait, on real processes: journal/takeover.md. It needs root.
 
 Each coordinator has a network namespace, its *machine*, which its ledger member shares. Workers and the client have another.
 `faults` strikes the leader's machine at a random moment of a batch, which `tutti submit --wait` sends.

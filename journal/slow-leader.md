@@ -1,15 +1,49 @@
 # A slow leader gives way
 
-*2027-01-08.*
+*Begun on 2027-01-08, and last changed on 2027-01-10.*
 
-**Each coordinator and each guard times how long most of the ledger's members take to answer. A leader whose time is far longer than another's is replaced by that other.**
+**Each coordinator times the answers to its heartbeats. A leader is replaced if most coordinators find that it answers far later than they answer each other.**
+The smaller the gap, the longer it must last. [The takeover's page](takeover.md) has what a slow zone now adds to a wait.
 
 ## The problem
 
 A zone that is slow keeps its heartbeats going, so neither etcd nor a standby replaced its leaders. Every save and every round then crossed the slow path several times.
 With 200 ms for a round trip, a batch that takes 0.3 s took 8 to 14 s.
 
-## What is measured
+On 128 machines, the leader of a slow zone kept its lead for 3 s, and a fleet with no time to spare never won those seconds back.
+
+## The design
+
+| Span | A round trip's figure | Least gap | Catches | A new leader after, on real processes |
+|---|---|---|---|---|
+| 0.35 s | the quickest, of at least two | 100 ms | a zone with round trips of 200 ms | 0.44 s; 0.47 at worst (6 trials) |
+| 2 s | the mean of the best 16 of 20, and the archive's time | 40 ms | a machine that keeps stalling, or a slow mount | not timed |
+| 30 s | the best mean of three blocks of 100 | 4 ms | 5% of packets lost each way | 31.8, 32.7 and 34.3 s |
+| | | | a processor for 4 ms in each 20 | 28.8, 28.9 and 29.1 s |
+
+Those are from `bench/takeover.py faults --only slow` and `handover`, on 32 cores with two to four busy threads each. In every span the leader must also take four times as long as most mirrors.
+
+- **The standbys judge, and not the leader.** The earlier design had each coordinator time itself, and say so in its heartbeat. That word crosses the slow path too, and by count it would come a round trip later.
+- **Like is compared with like.** One coordinator compares its own links, within one span. So when every node loses packets, nobody lags, which is where [an earlier attempt](bugs/lossy-leader-kept-the-lead.md) failed.
+  A coordinator that is slow itself finds all links slow, and accuses nobody.
+- **The heartbeats are the probes.** The separate task that asked every mirror five times a second is gone.
+- **The least gap may be used once an hour,** and the others once a minute. If leading is what makes a coordinator answer 4 ms late, the lead thus moves three times an hour at most, and a zone's fault is still met at once.
+
+| Step | From the fault to the bid, in ms: median and worst |
+|---|---|
+| A span of 0.5 s, of answered heartbeats only | 573; 590 (8 trials) |
+| A span of 0.35 s. A heartbeat that is still unanswered counts, and a coordinator tells the others at once whom it finds lagging | 382; 431 (6 trials) |
+
+I had expected 500 ms in the first row. A confirmation puts all links' heartbeats in step, so the span ended just after one had left, and the verdict waited a whole period for the next.
+The three changes of the second row were not timed apart.
+
+**Not tried:** a leader whose link is so full of bodies that heartbeats queue behind them for 100 ms. It would be replaced, at most once a minute by each standby, and its uploads would resume.
+
+## The earlier design, on etcd
+
+Each coordinator and each guard timed how long most of the ledger's members took to answer, ten times in two seconds.
+
+### What was measured
 
 | Signal | |
 |---|---|
@@ -20,7 +54,7 @@ With 200 ms for a round trip, a batch that takes 0.3 s took 8 to 14 s.
 Only the last was built. The probe has a thread and connections of its own, so a leader that is merely busy does not seem slow. A sample counts from when it was due, so a paused process does seem slow.
 A guard also times its own etcd, and a sync of its disk. A slow disk has not been tried.
 
-## Results
+### Results
 
 Three network namespaces on one host each had a coordinator, a member and a worker. The bad zone had both leaders, and was bad for 25 s. A batch of 16 KB came each second, through a sound zone.
 `ea3bf4f1` and the new code ran side by side three times, at a load of 130 to 255 on 32 cores. Waits are the range of the runs' medians in seconds, with the worst wait in brackets.
@@ -34,7 +68,7 @@ Three network namespaces on one host each had a coordinator, a member and a work
 
 What each handover gains by itself was not measured. We had expected 2 s to give way. Noticing takes 3 s, since each sample takes longer on a slow path. The bid must then pass through etcd's slow leader.
 
-## A path that is slow, lossy and narrow at once
+### A path that is slow, lossy and narrow at once
 
 On 32 separate machines, the leaders' zone got 200 ms a round trip, 5% loss and 20 Mbit/s. A new leader took 20 s. The first handover of etcd's lead failed, and the next came 11 s later.
 
@@ -60,7 +94,7 @@ On one host, the same fault was scaled down: three open uploads of 260 KB, and 2
 The 5.3 s appear to include the wait for rollback checks. The run of 9.1 s had stalled before its fault began. In the run of 14.7 s the slow member still led after its first pause, and the second pause came 10 s later.
 Perhaps heartbeats that were queued on the path covered the first pause. What each change gains by itself was not measured.
 
-## What does not make a leader give way
+### What did not make a leader give way
 
 [An attempt to count both](bugs/lossy-leader-kept-the-lead.md) failed.
 

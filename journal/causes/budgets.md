@@ -30,6 +30,7 @@ Other broken promises:
 - [Wrong replies take sound workers past their byte budget](../bugs/replays-pass-the-byte-budget.md)
 - [Reports of fetched keys take a worker past its byte budget](../bugs/key-reports-pass-the-byte-budget.md)
 - [A worker sends over 64 KiB for a proof, after a wrong reply or with many slices](../bugs/many-slices-passed-the-byte-budget.md)
+- [A batch was charged for the other batches' reports in its packet](../bugs/a-packets-bytes-went-to-one-batch.md)
 - [An upload with no whole input yet had workers probed at a fixed rate](../bugs/upload-with-no-input-was-probed-as-idle.md)
 - [A worker took two sets of keys that fitted only without their executors](../bugs/sets-fitted-without-their-executors.md)
 - [A worker with a small `--memory` passes it](../bugs/small-worker-passes-its-memory.md)

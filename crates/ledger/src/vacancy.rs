@@ -1,5 +1,5 @@
 //! When the heartbeats show that the leader should be replaced. It takes the word of most coordinators, and each judges only by
-//! the time for which it has itself run. Safety rests on none of this (journal/failover.md).
+//! the time for which it has itself run. Safety rests on none of this (journal/takeover.md).
 
 use std::time::Duration;
 
