@@ -46,6 +46,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 |---|---|---|
 | [Payments keep only Poseidon's S-box inputs on wires, and signatures in slices of their own](payment-circuit.md) | 40,000 must fit in 2^30 rows | derived coefficients, and two templates to cache |
 | [A batch hashes the top of the accounts' tree twice, and a memory argument ties the payments to it](cut-tree.md) | a full batch then takes 1.7 times less work | more rules that nobody has audited, and notes in the batch |
+| [A second circuit, `rollup`, shares all but its rows with `payments`](rollup-circuit.md) | a payment then takes 6,600 rows, not 14,400 | new wallets, and constructions that nobody has audited |
 | [A batch is proven at the smallest size that holds it](sizes.md) | a batch of one payment cost what a full one did | a verifying key for each size, and a router on chain |
 | [The packer works in vector lanes, and never pads early](packer.md) | a full batch took 28 CPU-seconds to pack, and now takes 9 to 10 | a client must seal at the capacity |
 | [Little is left for the seal, and small groups share their formulas](packer-seal.md) | a formula was compiled for each small group, and the blobs waited for the seal | a packer that is killed can leave a draft behind |

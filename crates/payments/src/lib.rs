@@ -3,7 +3,8 @@
 //! The operator keeps a [`State`]: the accounts and their Merkle tree. [`State::pack`] turns signed [`Payment`]s into a
 //! batch and advances the state, and a [`Packer`] does that while they are still arriving.
 //! [`Payments`] is the circuit: it cuts a batch into slices, and makes each one's witness
-//! from its input alone.
+//! from its input alone. [`Rollup`] is a second circuit, with fees and a bridge's operations. [`Rules`] and [`Design`] hold
+//! all that differs between the two.
 //!
 //! - The packer, the witness and the gates apply the same rules, so a batch that packs can be proven.
 //! - Soundness rests on the gates alone. The earlier checks are there to name the payment at fault.

@@ -1,7 +1,8 @@
 //! Contracts hold the verifying keys of `payments`, so none may change. A circuit's digest covers all that they commit to.
 
-use tutti_circuit::digest;
-use tutti_payments::{Params, PaymentField, Payments};
+use tutti_circuit::batch::to_word;
+use tutti_circuit::{Circuit, digest};
+use tutti_payments::{Packing, Params, PaymentField, Payments, State};
 
 /// Those of the circuits that setup would choose.
 fn digests<F: PaymentField>(circuits: &[(Params, Option<u32>)]) -> Vec<String> {
@@ -68,4 +69,28 @@ fn the_keys_with_blobs_are_as_they_were() {
             "cut 95beb615bd49d33cd77536ad0f17db58"
         ]
     );
+}
+
+/// A saved batch keeps its seed through an upgrade. With another witness, that seed would mask two.
+#[test]
+fn the_witnesses_are_as_they_were() {
+    type Fr = ark_bls12_381::Fr;
+    let params = |blobs, hash_slices, sizes| Params { blobs, hash_slices, sizes, ..Params::new(16, 32, Some(14)) };
+    let circuits = [(false, 0, 1), (true, 2, 1), (false, 0, 3), (true, 1, 3)].map(|(blobs, hash_slices, sizes)| {
+        let params = params(blobs, Some(hash_slices), sizes).with_best_cut::<Fr>(Some(64)).unwrap();
+        let (circuit, mut hasher) = (Payments::<Fr>::new(params).unwrap(), blake3::Hasher::new());
+        let mut state = State::<Fr>::for_tests(50, circuit.chain_id());
+        for (padding, count) in [(0, 0), (0, 1), (2, 3), (0, 14)] {
+            let payments = state.make_up_payments(1, count, None);
+            let mut packer = state.packer(Packing { per_slice: Some(3), blobs, cut: circuit.cut(), ..Packing::default() });
+            packer.pad_to(padding);
+            packer.extend(&payments).unwrap();
+            for (slice, input) in (0..).zip(circuit.split(&packer.finish()).unwrap().inputs) {
+                let values = circuit.witness(slice, &input).unwrap().values;
+                hasher.update(Vec::from_iter(values.into_iter().map(to_word)).as_flattened());
+            }
+        }
+        hasher.finalize().to_hex()[..16].to_owned()
+    });
+    assert_eq!(circuits, ["041d54e75d3d7e25", "bba74437538c8e88", "ac60e1d2ce8cf957", "a6a773f9ff26346b"]);
 }

@@ -1,6 +1,6 @@
-//! The rows of a hash slice's step: a pair of slots. docs/rollup-circuit.md numbers the rules, and argues for them.
+//! The rows of a hash slice's step: a pair of slots. docs/rollup-circuit.md has the rules, and the argument.
 //!
-//! All that the prover chooses is an input here, and all inputs are zero for padding.
+//! All that the prover chooses is an input here, and for padding all but `r8` are zero.
 
 use ark_ff::{AdditiveGroup, Field};
 use tutti_circuit::{BatchValues, Builder, Gate, Step, UNUSED, Variable};

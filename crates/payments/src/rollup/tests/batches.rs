@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use ark_ff::AdditiveGroup;
 use bytes::Bytes;
+use rayon::prelude::*;
 use tutti_circuit::{AtSize, Broken, Circuit, Example, Split, check, check_links, split_in_pieces};
 
 use super::forger::{key, secret};
@@ -184,5 +185,35 @@ fn the_example_holds_and_each_size_is_a_permutation_within_the_footprint() {
         assert!(layout.template.gates.len() as u32 <= footprint.gates);
         assert!(matches!(role, Role::Head | Role::Collector) || layout.links.len() as u32 <= footprint.links);
         assert_eq!(layout.template.is_plain(), role == Role::Signatures);
+    }
+}
+
+#[test]
+fn the_tally_passes_through_several_collectors() {
+    let circuit = Rollup::new(Params { capacity: Some(300), slices: 256, sizes: 2, ..params() }).unwrap();
+    assert!(circuit.cut_parts().unwrap().0.collectors().len() >= 3);
+    for count in [70, 299] {
+        let operation = |k: u32| match k % 3 {
+            0 => request(Deposit, 1 + k % 39, k.into()),
+            1 => signed(Withdrawal, [7, 7], 1, 0, k / 3),
+            _ => signed(Payment, [30, 1 + k % 29], 0, k % 2, k / 3),
+        };
+        proven(&circuit, &genesis().pack(&Vec::from_iter((0..count).map(operation)), packing(2, Some(CUT))).unwrap());
+    }
+}
+
+#[test]
+fn an_input_that_is_changed_or_cut_short_never_makes_a_worker_panic() {
+    let circuit = Rollup::new(params()).unwrap().without_early_checks();
+    let inputs = circuit.split(&genesis().pack(&story()[..3], packing(3, Some(CUT))).unwrap()).unwrap().inputs;
+    for (slice, input) in (0..).zip(inputs) {
+        let variables = circuit.layout(slice).unwrap().template.variables as usize;
+        (0..input.len()).into_par_iter().step_by(7).for_each(|at| {
+            let mut changed = input.to_vec();
+            changed[at] ^= 0x41;
+            for input in [&changed[..], &input[..at]] {
+                assert!(circuit.witness(slice, input).ok().is_none_or(|witness| witness.values.len() == variables));
+            }
+        });
     }
 }
