@@ -12,30 +12,31 @@ These are counts of rows for each of 49,152 payments, with 2^24 accounts and sli
 
 | | `payments` | New keys only | And a new tree | And new signatures | `rollup` |
 |---|---|---|---|---|---|
-| Rows | 14,414 | 10,406 | 6,841 | 6,487 | ROWS |
+| Rows | 14,414 | 10,406 | 6,841 | 6,487 | about 6,620 |
 | Hash, plain and late slices, with 12 sizes | 793, 542, 29 | 703, 233, 53 | 391, 230, 31 | 357, 230, 31 | 367, 232, 31 |
 
-| Change | Rows that it saves by itself |
+| Change | Rows that it saves, on top of those above it |
 |---|---|
-| One equation for a plain slice's signatures | 2,760 |
-| Poseidon2 of width 2, for 74 rows a hash and not 155 | 3,260, with the cut at 2^16 entries |
 | Range checks in base 5, and a digest of only the new values | 840 |
-| A cut at 2^16 entries, and not 2^15 | 400, with the old hash |
-| The challenge as two of the new hashes | 350 |
+| One equation for a plain slice's signatures | 2,760 |
+| A cut at 2^16 entries, and not 2^15 | 400 |
+| Poseidon2 of width 2, for 74 rows a hash and not 155 | 3,260 |
 | Two accounts to a leaf, and no range check of a credit | 305 |
+| The challenge as two of the new hashes | 350 |
 | The five kinds, the fee, the domain and the bridge list | costs 130 |
-
-MEASURED
 
 ## One trait, and not two crates
 Both circuits' leaves turned out to be `H(H(key, key), word)`: one account's `x` and `y`, or two accounts' `x`. So sections, the tree's history and the store hold
 *leaves*, and differ only in the hash and in the leaves' height. `Rules` has those and the operation. `Design` has the rows. A field stands for the rules of `payments`
 over it, so `State<Fr>` and `Payments<Fr>` mean what they did. A test pins 18 circuits of `payments`, and was written first.
 
+**Pinned keys were not enough.** The refactoring left the head's unused switchboard ports at zero, where they had repeated the batch's end. No key and no proof's validity changed. But a saved batch keeps its seed through an upgrade,
+so that seed would have masked two witnesses. The test of stored ledgers caught it, and now the witnesses are pinned too.
+
 ## The chain of challenges
 | Option | Verdict |
 |---|---|
-| It takes only real, signed slots, as the digest does, and the others' points are pinned to `B8` | **Our first design, and unsound.** It would have spared hashing the padding. But a prover can then move padding without changing any hash, and so give each signature one of three multipliers after it has seen them all. That is a dense subset sum, for about 2^40 work. A second reading found this before any code was written |
+| It takes only real, signed slots, as the digest does, and the others' points are pinned to `B8` | **Our first design, and unsound.** It would have spared hashing the padding. But a prover can then move padding without changing any hash, and so give each signature one of three multipliers after it has seen them all. That is a dense subset sum, for about 2^40 work. This was found before any code was written |
 | It takes every slot, and restarts where a size starts | Sound. But the packer's note has the chain, so the packer would need the key's sizes. Without the note the leader would hash 49,152 challenges in a row |
 | **It takes every slot, and passes through the head's switchboard** | Chosen. It is linked exactly as the digest is, so it has no links of its own to get wrong, and a batch suits any key. It costs two ports for each size |
 

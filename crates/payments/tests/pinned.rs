@@ -82,7 +82,8 @@ fn the_witnesses_are_as_they_were() {
         let mut state = State::<Fr>::for_tests(50, circuit.chain_id());
         for (padding, count) in [(0, 0), (0, 1), (2, 3), (0, 14)] {
             let payments = state.make_up_payments(1, count, None);
-            let mut packer = state.packer(Packing { per_slice: Some(3), blobs, cut: circuit.cut(), ..Packing::default() });
+            let mut packer =
+                state.packer(Packing { per_slice: Some(3), blobs, cut: circuit.cut(), ..Packing::default() });
             packer.pad_to(padding);
             packer.extend(&payments).unwrap();
             for (slice, input) in (0..).zip(circuit.split(&packer.finish()).unwrap().inputs) {

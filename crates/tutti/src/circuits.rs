@@ -7,10 +7,10 @@ use bytes::Bytes;
 use tutti_ceremony::Header;
 use tutti_circuit::{Recipe, SIZES_MAX};
 use tutti_keys::{Catalog, CurveName};
-use tutti_payments::{Blobs, RollupRules, Rules};
+use tutti_payments::{RollupRules, Rules};
 
 use crate::shape::Cut;
-use crate::{Filled, Filling, Fleet, Size, Traffic, files, shape};
+use crate::{Filled, Filling, Fleet, Keep, Size, Traffic, files, shape};
 
 pub(crate) const BUILT_IN: [&str; 4] = ["payments", "rollup", "random", "random-plain"];
 const SLICES_DEFAULT: u32 = 4;
@@ -20,9 +20,6 @@ const ROWS_LOG2_DEFAULT: u32 = 16;
 const RANDOM: &str = "For a random circuit";
 const PAYMENTS: &str = "For payments and rollup";
 const CIRCOM: &str = "For a circom circuit";
-
-/// Saves a batch, and its blobs if it has any.
-pub type Keep<'a> = dyn FnMut(&Bytes, Option<&Blobs>) -> Result<()> + 'a;
 
 /// The circuits that a program knows. The daemons need only the [`Catalog`]; the rest serves the other commands.
 pub trait Circuits: Catalog {

@@ -67,7 +67,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 pub use builtin::Builtin;
-pub use circuits::{Circuits, Keep, Request};
+pub use circuits::{Circuits, Request};
 use clap::{CommandFactory, FromArgMatches};
 use commands::{Cli, Command};
 pub use filling::Filling;
@@ -77,6 +77,9 @@ pub use shape::{Fleet, Size};
 pub use traffic::Traffic;
 pub use tutti_keys::{Catalog, CurveName};
 pub use tutti_payments::Filled;
+
+/// Saves a batch, and its blobs if it has any.
+pub type Keep<'a> = dyn FnMut(&bytes::Bytes, Option<&tutti_payments::Blobs>) -> anyhow::Result<()> + 'a;
 
 /// Runs the command in this process's arguments, with `circuits` as the circuits that it knows.
 pub fn main(circuits: impl Circuits + 'static) -> ExitCode {

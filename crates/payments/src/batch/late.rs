@@ -99,10 +99,12 @@ impl<F: PaymentField> CollectorInput<F> {
     }
 }
 
+/// By their numbers in a branch: the touched entries, and the highest nodes that are untouched.
+pub(super) type Branch<F> = Vec<(usize, Change<F>)>;
+
 pub(crate) struct TreeInput<F> {
     pub entering: Vec<F>,
-    /// For each branch, by their numbers in it: the touched entries, and the highest nodes that are untouched.
-    pub branches: Vec<Vec<(usize, Change<F>)>>,
+    pub branches: Vec<Branch<F>>,
 }
 
 impl<F: PaymentField> TreeInput<F> {

@@ -10,6 +10,7 @@ use tutti_circuit::batch::{Reader, Word};
 use tutti_circuit::{BatchError, Split};
 
 use super::collector::Collector;
+use super::late::Branch;
 use super::{Collected, HeadInput, Section, TreeInput, note, public_inputs};
 use crate::cut::Map;
 use crate::cut::memory::{Access, Change, Clock, Memory, Products, Tuples};
@@ -264,8 +265,7 @@ impl<R: Design> Top<R> {
         self.map.tree_slices().map(input).collect()
     }
 
-    /// One of [`TreeInput::branches`].
-    fn branch(&self, branch: usize, times: &[u64]) -> Result<Vec<(usize, Change<R::Field>)>, BatchError> {
+    fn branch(&self, branch: usize, times: &[u64]) -> Result<Branch<R::Field>, BatchError> {
         let cut = self.map.cut;
         let mut nodes = Vec::new();
         for in_branch in 1..2 * cut.entries_per_branch() {
