@@ -25,6 +25,9 @@ These are counts of rows for each of 49,152 payments, with 2^24 accounts and sli
 | The challenge as two of the new hashes | 350 |
 | The five kinds, the fee, the domain and the bridge list | costs 130 |
 
+The leader splits a full batch in 0.10 to 0.15 s as it fills, as for `payments`. At the seal it takes 20 to 26 ms, against 6 to 9, since it also hashes the gaps, and draws the challenge one word at a time.
+Those are processor times of one thread on a busy machine with IFMA, from `cargo run --release -p tutti-payments --example measure_cut`.
+
 ## One trait, and not two crates
 Both circuits' leaves turned out to be `H(H(key, key), word)`: one account's `x` and `y`, or two accounts' `x`. So sections, the tree's history and the store hold
 *leaves*, and differ only in the hash and in the leaves' height. `Rules` has those and the operation. `Design` has the rows. A field stands for the rules of `payments`

@@ -1,5 +1,5 @@
 //! What a cut tree costs the packer and the leader, for 49,152 payments on BLS12-381: processor time, on one thread.
-//! It leaves out the signatures and the blobs, which a cut does not change. It needs Linux.
+//! It leaves out the signatures, which a cut does not change. Only `rollup` has blobs here. It needs Linux.
 //!
 //! `cargo run --release -p tutti-payments --example measure_cut -- [ACCOUNTS_MAX]`
 
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use ark_bls12_381::Fr;
 use bytes::Bytes;
 use tutti_circuit::Circuit;
-use tutti_payments::{CHAIN_ID_DEFAULT, Packing, Params, Payments, Role, State};
+use tutti_payments::{CHAIN_ID_DEFAULT, Design, Packing, Params, Payments, Role, RollupRules, State};
 
 const PAYMENTS: u32 = 49_152;
 const ACCOUNTS: u32 = 1 << 20;
@@ -16,19 +16,26 @@ const ACCOUNTS: u32 = 1 << 20;
 fn main() {
     let accounts_max = std::env::args().nth(1).map(|text| text.parse().expect("a number"));
     let params = Params::new(19, 4096, Some(PAYMENTS));
-    let [uncut, cut] = [params, params.with_best_cut::<Fr>(accounts_max).unwrap()]
-        .map(|params| Arc::new(Payments::<Fr>::new(params).unwrap()));
-    let genesis = State::<Fr>::for_tests(accounts_max.unwrap_or(ACCOUNTS).min(ACCOUNTS), CHAIN_ID_DEFAULT);
+    let accounts = accounts_max.unwrap_or(ACCOUNTS).min(ACCOUNTS);
+    measure::<Fr>(params, accounts);
+    measure::<Fr>(params.with_best_cut::<Fr>(accounts_max).unwrap(), accounts);
+    measure::<RollupRules>(params.for_rollup().with_best_cut::<RollupRules>(accounts_max).unwrap(), accounts);
+}
+
+fn measure<R: Design>(params: Params, accounts: u32) {
+    let circuit = Arc::new(Payments::<R>::new(params).unwrap());
+    let genesis = State::<R>::for_tests(accounts, CHAIN_ID_DEFAULT);
     let payments = genesis.make_up_payments(1, PAYMENTS, None);
-    let cases =
-        [("no cut", &uncut, None), ("a cut, with notes", &cut, cut.cut()), ("a cut, with no notes", &cut, None)];
+    let cases = match circuit.cut() {
+        None => vec![("no cut", None)],
+        cut => vec![("a cut, with notes", cut), ("a cut, with no notes", None)],
+    };
 
     rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap().install(|| {
-        for (name, circuit, cut) in cases.repeat(3) {
-            println!("\n{name}");
+        for (name, cut) in cases.repeat(3) {
+            println!("\n`{}`, {name}", R::KIND);
             let mut state = genesis.clone();
-            let per_slice = Some(circuit.per_slice());
-            let mut packer = state.packer(Packing { unchecked: true, per_slice, cut, ..Packing::default() });
+            let mut packer = state.packer(Packing { unchecked: true, cut, ..circuit.packing() });
             time("pack, as it fills", || payments.chunks(256).for_each(|some| packer.extend(some).unwrap()));
             let early = packer.take();
             let batch = Bytes::from([early.clone(), packer.finish()].concat());

@@ -4,7 +4,7 @@ use clap::Command;
 
 const GROUPS: [(&str, &[&str]); 6] = [
     ("To try it on this machine", &["demo", "up", "down", "generate", "prove"]),
-    ("For a rollup that sends batches", &["payments", "circom", "submit", "cancel", "outcomes", "receipt"]),
+    ("For a rollup that sends batches", &["payments", "rollup", "circom", "submit", "cancel", "outcomes", "receipt"]),
     ("For whoever checks proofs and keys", &["verify", "export-verifier", "ceremony", "audit"]),
     ("For an operator", &["size", "setup", "credentials", "status", "queue", "keys", "drain", "revoke", "bench"]),
     ("For a fleet's machines", &["coordinator", "worker", "ledger", "autoscale"]),
