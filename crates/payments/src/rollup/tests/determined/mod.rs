@@ -213,6 +213,23 @@ fn each_link_that_is_taken_away_is_noticed() {
     assert_eq!(Vec::from_par_iter(missed), []);
 }
 
+#[test]
+fn rows_that_are_taken_away_are_noticed() {
+    let sample = Sample::new(Target::new(0), 1);
+    let cases = [
+        ("digest: the left input is added", "a factor of the products is free"),
+        ("one kind at most", "a factor of the products is free"),
+        ("z: one reading", "a z is free"),
+        ("the step", "can move"),
+        ("w: k's limbs", "can move"),
+    ];
+    cases.into_par_iter().for_each(|(label, why)| {
+        let mut system = sample.system(&[]);
+        system.rows.retain(|row| row.label != label);
+        assert!(sample.check(&system).is_err_and(|found| found.contains(why)), "{label}");
+    });
+}
+
 /// Nothing is free then, and honest batches would still pass.
 #[test]
 fn a_chain_that_restarts_within_a_group_is_noticed() {
