@@ -24,7 +24,7 @@ The samples have all five kinds of operation, full and with padding, and one has
 |---|---|
 | The reader that `payments` has, which takes one row at a time and knows bits | A level of a path gives its new node only through three rows together. A range's digits overlap, so no single digit is fixed. A slot's kind bits overlap too |
 | The Jacobian alone | It misses a second reading of a number. It also misses a key that is untied from its slot: the group's last row then "fixes" the key, which is the forgery |
-| An SMT solver over the field | Not tried. It would be a new dependency, for 100,000 rows of degree 5 |
+| An SMT solver over the field | It [gave no answer for 32 bits](verifier.md), and here are about 100,000 rows |
 | **Four rules, and then the Jacobian** | One unknown in a linear row; a hash's result fixes its inputs; sparse linear algebra; and a sum of digits is cut where its parts cannot overlap, with up to eight bits tried in every way |
 
 ## Can it fail?

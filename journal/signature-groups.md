@@ -72,9 +72,9 @@ We left that, since proving the slice takes over two seconds.
 | A division's row is checked only if its divisor is zero, and its inversion is in lanes: a plain slice of `payments` | 17, 21, 21 ms | 14, 15, 19 ms |
 | a group | 18, 21, 27 ms | 20, 22, 23 ms |
 
-So 49,152 signatures with distinct keys take 0.17 s on four cores. A check has about 3,950 products, which is 9 µs. The last change saves 10 scalar products of about 34 in an addition, but we could not show that through the noise.
+So 49,152 signatures with distinct keys would take 0.17 s on four cores. A check has about 3,950 products, which is 9 µs. The last change saves about 10 scalar products of 34 in an addition, but we could not show that through the noise.
 
-The hash runs round by round outside the circuit. The sums that `payments` hashes by would take half as many products again, since at width 2 the matrices need only additions.
+The hash runs round by round outside the circuit. The sums that `payments` hashes by would take nearly twice the products, since at width 2 the matrices need only additions.
 
 ## Wrong guesses
 - We expected each cheat on `w` to be a forgery with `w = 0`. But `k` has only 128 bits, so no `k` in range makes the product right modulo the field's order. Without the carry's range a prover can only add that order to the product.

@@ -139,7 +139,7 @@ impl Permutation {
         [self.constants[0][0], self.constants[0][1]]
     }
 
-    /// Round by round. The matrices take only additions, so this has a third fewer products than the sums.
+    /// Round by round. The matrices take only additions, so this has about half the products of the sums.
     #[inline(always)]
     fn compress<T: Copy + Add<Output = T>>(
         &self,
