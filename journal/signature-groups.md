@@ -66,7 +66,7 @@ We left that, since proving the slice takes over two seconds.
 
 | A change | Before | After |
 |---|---|---|
-| A key's `y` by a square root in lanes and a Tate pairing, and not by arkworks' root and a multiple: a check among 4,096, with IFMA | 29, 29, 30 µs | 14, 14, 16 µs |
+| A key's `y` by a square root in lanes and a Tate pairing, and not by [arkworks' root and a multiple](attempts/subgroup-by-a-multiple.patch): a check among 4,096, with IFMA | 29, 29, 30 µs | 14, 14, 16 µs |
 | with AVX2 | 69, 79, 87 µs | 41, 43, 48 µs |
 | one check alone | 199, 206, 208 µs | 95, 104, 136 µs |
 | A division's row is checked only if its divisor is zero, and its inversion is in lanes: a plain slice of `payments` | 17, 21, 21 ms | 14, 15, 19 ms |
