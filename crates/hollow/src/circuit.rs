@@ -5,6 +5,7 @@
 //! MSM. In Y the wires are random, so the leader's own quotient and openings are of full size.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use ark_bn254::Fr;
@@ -14,10 +15,10 @@ use rand::rngs::StdRng;
 use rand::{Rng, RngCore, SeedableRng};
 use serde::{Deserialize, Serialize};
 use tutti::{Builtin, Catalog, CurveName, Request, Traffic};
-use tutti_circuit::batch::{self, Header, Reader, WORD_BYTES};
+use tutti_circuit::batch::{self, Header, Output, Reader, StreamSplitter, WORD_BYTES};
 use tutti_circuit::{
-    BatchError, Circuit, Example, Gate, Layout, NoWitness, Recipe, Row, Shape, SliceId, Split, Template, Unavailable,
-    Witness, connect, fifth_power,
+    BatchError, Circuit, Example, Gate, Layout, NoWitness, Recipe, Row, Shape, SliceId, Split, Splitter, Template,
+    Unavailable, Witness, connect, fifth_power,
 };
 
 const KIND: &str = "level";
@@ -28,6 +29,8 @@ pub struct Params {
     pub slices: u32,
     /// An input is the scale, and then filler up to this length.
     pub input_bytes: usize,
+    /// How long a split sleeps for each MB.
+    pub split_ms: u32,
 }
 
 impl Params {
@@ -39,12 +42,13 @@ impl Params {
 pub struct Level {
     shape: Shape,
     input_bytes: usize,
+    split_ms: u32,
     header: Header,
     layout: Layout<Fr>,
 }
 
 impl Level {
-    pub fn new(Params { slices, input_bytes }: Params) -> Result<Self> {
+    pub fn new(Params { slices, input_bytes, split_ms }: Params) -> Result<Self> {
         ensure!(slices.is_multiple_of(2), "hollow workers' replies cancel in pairs, so give an even number of slices");
         let shape =
             Shape { rows_log2: ROWS_LOG2, slices: slices.next_power_of_two(), active: slices, public_inputs: 0 };
@@ -54,6 +58,7 @@ impl Level {
         Ok(Level {
             shape: shape.checked()?,
             input_bytes: input_bytes.max(WORD_BYTES),
+            split_ms,
             header: Header::new::<Fr>(KIND, &slices.to_be_bytes()),
             layout: connect(&[Arc::new(template)], &[]).remove(0),
         })
@@ -63,13 +68,45 @@ impl Level {
     pub fn generate(&self, seed: u64) -> Bytes {
         let mut rng = StdRng::seed_from_u64(seed);
         let scale = batch::to_word(scalar(&mut rng));
-        let input = |_| {
+        let mut output = Output::new(&self.header);
+        for _ in 0..self.shape.active {
             let mut input = vec![0; self.input_bytes];
             rng.fill_bytes(&mut input);
             input[..WORD_BYTES].copy_from_slice(&scale);
-            input
-        };
-        self.header.pack::<Fr>(&[], &Vec::from_iter((0..self.shape.active).map(input)))
+            batch::put_streamed_input::<Fr>(&mut output.unsent, &[], &input);
+        }
+        output.finish()
+    }
+
+    fn slow_splitter(&self) -> Box<SlowSplitter> {
+        let splitter = StreamSplitter::new(self.header, self.shape, self.batch_bytes_max());
+        Box::new(SlowSplitter { splitter, split_ms: self.split_ms, bytes: 0 })
+    }
+}
+
+struct SlowSplitter {
+    splitter: StreamSplitter,
+    split_ms: u32,
+    /// How many it has slept for.
+    bytes: usize,
+}
+
+impl SlowSplitter {
+    fn sleep_for(&mut self, body: &[u8]) {
+        let more = body.len() - std::mem::replace(&mut self.bytes, body.len());
+        std::thread::sleep(Duration::from_nanos(more as u64) * self.split_ms);
+    }
+}
+
+impl Splitter<Fr> for SlowSplitter {
+    fn advance(&mut self, body: &[u8]) -> Result<Vec<(SliceId, Bytes)>, BatchError> {
+        self.sleep_for(body);
+        Splitter::<Fr>::advance(&mut self.splitter, body)
+    }
+
+    fn finish(mut self: Box<Self>, body: &Bytes) -> Result<Split<Fr>, BatchError> {
+        self.sleep_for(body);
+        Box::new(self.splitter).finish(body)
     }
 }
 
@@ -111,7 +148,11 @@ impl Circuit<Fr> for Level {
     }
 
     fn split(&self, batch: &Bytes) -> Result<Split<Fr>, BatchError> {
-        self.header.split(batch, self.shape)
+        self.slow_splitter().finish(batch)
+    }
+
+    fn splitter(self: Arc<Self>) -> Box<dyn Splitter<Fr>> {
+        self.slow_splitter()
     }
 
     fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<Fr>, NoWitness> {

@@ -6,6 +6,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tutti::{LAUNCHER_VARIABLE, Port};
 use tutti_client::Client;
@@ -27,7 +28,9 @@ pub struct Cluster {
     coordinators: Vec<Child>,
     others: Vec<Child>,
     ports: Vec<Port>,
-    apis: Vec<String>,
+    /// Each coordinator's flags.
+    flags: Vec<String>,
+    pub apis: Vec<String>,
     /// Where the coordinators accept workers.
     pub listening: Vec<String>,
 }
@@ -35,8 +38,8 @@ pub struct Cluster {
 impl Cluster {
     /// Starts the coordinators, with the keys in `dir`.
     pub async fn start(dir: &Path, coordinators: usize, workers: u32) -> Result<Self> {
-        let (others, ports, apis, listening) = Default::default();
-        let mut cluster = Cluster { dir: dir.into(), coordinators: Vec::new(), others, ports, apis, listening };
+        let (others, ports, flags, apis, listening) = Default::default();
+        let mut cluster = Cluster { dir: dir.into(), coordinators: Vec::new(), others, ports, flags, apis, listening };
         credentials::create(&cluster.credentials())?;
         cluster.listening = (0..coordinators).map(|_| cluster.address()).collect::<Result<_>>()?;
         let copies = format!("--archive=archive --coordinators={}", cluster.listening.join(","));
@@ -44,7 +47,8 @@ impl Cluster {
         for k in 0..coordinators {
             let (api, listen) = (cluster.address()?, &cluster.listening[k]);
             let flags = format!("--api={api} --listen={listen} --advertise={listen} --keys=keys --workers={workers}");
-            cluster.coordinators.push(cluster.start_node("coordinator", k, &format!("{flags} {copies}"))?);
+            cluster.flags.push(format!("{flags} {copies}"));
+            cluster.coordinators.push(cluster.start_node("coordinator", k, &cluster.flags[k])?);
             cluster.apis.push(format!("http://{api}"));
         }
         Ok(cluster)
@@ -64,7 +68,11 @@ impl Cluster {
     }
 
     pub fn client(&self) -> Result<Client> {
-        let urls = self.apis.iter().map(|url| url.parse()).collect::<Result<_, _>>()?;
+        self.client_of(&self.apis)
+    }
+
+    pub fn client_of(&self, urls: &[String]) -> Result<Client> {
+        let urls = urls.iter().map(|url| url.parse()).collect::<Result<_, _>>()?;
         Ok(Client::new(urls, &credentials::admin_token(&self.credentials())?, None)?)
     }
 
@@ -78,9 +86,25 @@ impl Cluster {
         Ok(name.strip_prefix("coordinator-").context("no coordinator has that name")?.parse()?)
     }
 
-    /// Kills a coordinator. It is not waited for, so its CPU time can still be read.
-    pub fn kill(&mut self, coordinator: usize) -> Result<()> {
-        Ok(self.coordinators[coordinator].start_kill()?)
+    /// The coordinator is not waited for, so its CPU time can still be read.
+    pub fn signal(&self, coordinator: usize, signal: Signal) -> Result<()> {
+        Ok(kill_process(Pid::from_raw(self.pid(coordinator)?).context("no process has the id 0")?, signal)?)
+    }
+
+    pub async fn restart(&mut self, coordinator: usize) -> Result<()> {
+        self.coordinators[coordinator].kill().await?;
+        self.coordinators[coordinator] = self.start_node("coordinator", coordinator, &self.flags[coordinator])?;
+        Ok(())
+    }
+
+    /// What the other coordinators have written to their mirrors and to the archive.
+    pub fn bytes_stored_beside(&self, coordinator: usize) -> Result<u64> {
+        let stored = |k| Ok(procfs::process::Process::new(self.pid(k)?)?.io()?.write_bytes);
+        (0..self.coordinators.len()).filter(|&k| k != coordinator).map(stored).sum()
+    }
+
+    fn pid(&self, coordinator: usize) -> Result<i32> {
+        Ok(self.coordinators[coordinator].id().context("a coordinator has ended")? as i32)
     }
 
     /// The CPU time of all the coordinators, without that of their executors.
@@ -103,7 +127,7 @@ impl Cluster {
     }
 
     fn start_node(&self, role: &str, k: usize, flags: &str) -> Result<Child> {
-        let log = File::create(self.dir.join(format!("{role}-{k}.log")))?;
+        let log = File::options().create(true).append(true).open(self.dir.join(format!("{role}-{k}.log")))?;
         let line = format!("{role} --name={role}-{k} --data-dir={role}-{k} --credentials=credentials {flags}");
         Ok(self.command(&line)?.stdout(log.try_clone()?).stderr(log).spawn()?)
     }

@@ -9,6 +9,7 @@
 
 mod circuit;
 mod cluster;
+mod filling;
 mod fleet;
 mod measure;
 mod replies;
@@ -52,6 +53,18 @@ struct Options {
     // after changing the takeover: journal/seal.md.
     #[arg(long)]
     kill_leader: bool,
+    /// Run three coordinators, send each batch while it fills for this long, and kill or freeze its leader
+    #[arg(long, value_name = "SECONDS", conflicts_with_all = ["kill_leader", "queues", "real_workers"])]
+    fill_time: Option<f64>,
+    /// With --fill-time, how long after the seal the faults come
+    #[arg(long, value_name = "MS", default_value = "-300,0,100", value_delimiter = ',', allow_hyphen_values = true)]
+    fault_ms: Vec<i32>,
+    /// With --fill-time, the speed of the client's link
+    #[arg(long, value_name = "MBIT/S", default_value_t = 1000, value_parser = clap::value_parser!(u32).range(1..))]
+    client_mbit: u32,
+    /// How long the circuit sleeps for each MB that it splits
+    #[arg(long, value_name = "MS", default_value_t = 0, conflicts_with = "real_workers")]
+    split_ms: u32,
     /// The threads that all the hollow workers share
     #[arg(long, value_name = "N", default_value_t = 12, value_parser = clap::value_parser!(u32).range(1..))]
     threads: u32,

@@ -7,6 +7,7 @@ use ark_bn254::Fr;
 use bytes::Bytes;
 use futures::future::try_join_all;
 use hex::FromHex;
+use rustix::process::Signal;
 use tokio::time::{sleep, timeout};
 use tutti_api::Stats;
 use tutti_circuit::Recipe;
@@ -17,6 +18,7 @@ use tutti_prover::Bn254;
 
 use crate::circuit::{self, Circuits, Level};
 use crate::cluster::{Cluster, cpu_of};
+use crate::filling::Filling;
 use crate::replies::Replies;
 use crate::{Options, fleet};
 
@@ -38,7 +40,12 @@ pub async fn run(options: &Options) -> Result<()> {
 
     let (began, patience) = (Instant::now(), Duration::from_secs(options.patience));
     let start = async {
-        let mut cluster = Cluster::start(dir, if options.kill_leader { 3 } else { 1 }, options.workers).await?;
+        let mut cluster = Cluster::start(
+            dir,
+            if options.kill_leader || options.fill_time.is_some() { 3 } else { 1 },
+            options.workers,
+        )
+        .await?;
         if options.real_workers {
             cluster.start_real_workers(options.workers, options.cores)?;
         } else {
@@ -54,6 +61,13 @@ pub async fn run(options: &Options) -> Result<()> {
     let mut bench = Bench { cluster, queues, generate, verifying_key: key.verifying_key(), arithmetic, patience };
     println!("{:8}{}", "trial", HEADINGS.map(|(heading, _)| format!("  {heading}")).concat());
     print_row("warm-up", bench.trial(1, None).await?);
+    if options.fill_time.is_some() {
+        let outcomes = Filling::new(options, &mut bench.cluster).await?.run(&bench.generate).await?;
+        let count = outcomes.len();
+        outcomes.into_iter().try_for_each(|outcome| bench.verify(outcome).map(drop))?;
+        println!("All {count} proofs verify.");
+        return Ok(());
+    }
     let mut rows = Vec::new();
     for trial in 1..=options.trials {
         rows.push(bench.trial(options.queues as usize, None).await?);
@@ -81,7 +95,8 @@ fn circuit_for(options: &Options) -> Result<(Recipe, Generator)> {
         let circuit = Random::<Fr>::new(params)?;
         return Ok((Recipe::new(params.kind(), &params), Box::new(move |seed| circuit.generate(seed))));
     }
-    let params = circuit::Params { slices, input_bytes: options.body_mb * 1_000_000 / slices.max(1) as usize };
+    let input_bytes = options.body_mb * 1_000_000 / slices.max(1) as usize;
+    let params = circuit::Params { slices, input_bytes, split_ms: options.split_ms };
     let circuit = Level::new(params)?;
     Ok((params.recipe(), Box::new(move |seed| circuit.generate(seed))))
 }
@@ -158,7 +173,7 @@ impl Bench {
         let kill = async {
             if let Some(delay) = kill_after {
                 sleep(delay).await;
-                cluster.kill(leader)?;
+                cluster.signal(leader, Signal::KILL)?;
             }
             Ok(())
         };
