@@ -196,7 +196,8 @@ impl Node {
                 continue;
             }
             info!("bidding to lead");
-            let term = match self.ledger.bid().await {
+            let open_uploads = Vec::from_iter(self.partials.open().iter().map(|label| label.upload));
+            let term = match self.ledger.bid_carrying(&open_uploads).await {
                 Ok(term) => term,
                 Err(error) => {
                     info!("the bid to lead has failed: {error}");

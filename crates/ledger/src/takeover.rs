@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::future::join_all;
-use tutti_records::{Edit, LeaderRecord};
+use tutti_records::{Edit, LeaderRecord, UploadId};
 
 use crate::append::Appender;
 use crate::chain::Chain;
@@ -52,6 +52,7 @@ impl Takeover<'_> {
         &self,
         name: &str,
         address: &str,
+        uploads: &[UploadId],
         grace: Grace,
         yields: impl Fn(&LeaderRecord) -> bool,
     ) -> Result<Bid> {
@@ -72,7 +73,7 @@ impl Takeover<'_> {
             return Ok(Bid::Yielded);
         }
         let leader = LeaderRecord { name: name.into(), address: address.into(), epoch: head.state().epoch() + 1 };
-        let chain = head.followed_by(vec![Edit::Term { leader, carried: Vec::new() }]).0;
+        let chain = head.followed_by(vec![Edit::Term { leader, carried: uploads.to_vec() }]).0;
         if self.fill_archive(&survey, head, head.position().era).await? == Filled::Forked {
             return Ok(Bid::Forked);
         }

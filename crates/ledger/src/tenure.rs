@@ -6,7 +6,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tokio::sync::mpsc::UnboundedSender;
 use tokio::sync::oneshot;
-use tutti_records::{Change, Edit, Reply, Request};
+use tutti_records::{Change, Edit, Reply, Request, UploadId};
 
 use crate::append::Appender;
 use crate::chain::Chain;
@@ -14,6 +14,7 @@ use crate::error::{Error, Result};
 use crate::heartbeat::Role;
 use crate::node::Node;
 use crate::waiting::Signal;
+use crate::window::Window;
 
 pub struct Tenure {
     pub node: Arc<Node>,
@@ -22,6 +23,8 @@ pub struct Tenure {
     pub work: Signal<Work>,
     pub told: Mutex<Told>,
     pub has_ended: Signal<bool>,
+    /// Each mirror's, by its number, and the archive's.
+    pub windows: Mutex<BTreeMap<Option<u8>, Arc<Window>>>,
 }
 
 /// The term's last confirmed entry, and those who hear of each change.
@@ -49,11 +52,21 @@ pub struct Work {
     pub is_at_rest: bool,
     next_upload: u64,
     open_uploads: BTreeSet<u64>,
+    /// The uploads of earlier terms that this one carries. Its own have higher numbers.
+    pub carried: Vec<UploadId>,
+    /// Those of them that nobody has resumed. They count as open.
+    pub unclaimed: Vec<UploadId>,
     /// The uploads that have ended since the last `Drop`.
     pub ended_uploads: Vec<u64>,
 }
 
 impl Work {
+    pub fn carrying(carried: Vec<UploadId>) -> Work {
+        let open_uploads = BTreeSet::from_iter(carried.iter().map(|upload| upload.number));
+        let next_upload = open_uploads.last().map_or(0, |last| last + 1);
+        Work { next_upload, open_uploads, unclaimed: carried.clone(), carried, ..Work::default() }
+    }
+
     pub fn push(&mut self, waiting: Waiting) {
         self.requests.entry(waiting.0.queue().unwrap_or_default().into()).or_default().push_back(waiting);
     }

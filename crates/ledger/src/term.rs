@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
-use tutti_records::{Change, Reply, Request};
+use tutti_records::{Change, Reply, Request, UploadId};
 
 use crate::append::{Appender, Overtaken};
 use crate::chain::Chain;
@@ -21,9 +21,10 @@ use crate::salvage::keep_salvaging;
 use crate::survey::Grace;
 use crate::takeover::Takeover;
 use crate::tending::Tender;
-use crate::tenure::{Answer, Tenure, Told};
-use crate::upload::Upload;
+use crate::tenure::{Answer, Tenure, Told, Work};
+use crate::upload::{self, Upload};
 use crate::view::View;
+use crate::waiting::Signal;
 use crate::writer;
 
 /// How long a leader that resigns waits for its last entry, and then for the others to hear that it has resigned.
@@ -52,8 +53,13 @@ impl Term {
         node.status.lock().appender = Arc::downgrade(&appender);
         node.is_salvaging.set(chain.is_just_restored());
         node.role.set(Role::Leading { epoch });
-        let (told, (work, has_ended)) = (Mutex::new(Told { chain, listeners: Vec::new() }), Default::default());
-        let tenure = Arc::new(Tenure { node: node.clone(), epoch, appender, work, told, has_ended });
+        let (work, has_ended, windows): (Signal<_>, _, _) = Default::default();
+        work.change(|work| *work = Work::carrying(upload::carried(&chain)));
+        let told = Mutex::new(Told { chain, listeners: Vec::new() });
+        let tenure = Arc::new(Tenure { node: node.clone(), epoch, appender, work, told, has_ended, windows });
+        if tenure.work.read(|work| !work.carried.is_empty()) {
+            node.spawn(upload::give_up_unclaimed(tenure.clone()));
+        }
         node.spawn(serve(tenure.clone(), freshness.clone()));
         Term(Arc::new(Holder { tenure, freshness: freshness.clone() }))
     }
@@ -71,6 +77,12 @@ impl Term {
     /// Begins to save a body.
     pub fn upload(&self) -> Upload {
         Upload::begin(self.0.tenure.clone())
+    }
+
+    /// As [`Term::upload`], under the name of an upload that this term carries, if that is still to be had. Give it the whole body:
+    /// each copy is sent only the chunks that it lacks.
+    pub fn resume_upload(&self, id: UploadId) -> Option<Upload> {
+        Upload::resume(self.0.tenure.clone(), id)
     }
 
     /// Carries a request out. The reply is confirmed, or is a fresh answer to a request that changed nothing.

@@ -7,11 +7,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt, channel::mpsc};
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
-use tutti_records::{BodyRef, Digest, Seed, UploadId};
+use tutti_records::{BodyRef, Digest, Edit, Seed, UploadId};
 use tutti_store::{Fault, Store};
 
 use crate::body::{CHUNK_BYTES, CHUNKS_AT_ONCE, Seal};
+use crate::chain::Chain;
 use crate::copies::{ARCHIVE, mirror_name};
 use crate::copying::Bounded;
 use crate::error::{Error, Result};
@@ -22,6 +24,8 @@ use crate::{layout, object};
 
 /// How long a seal waits for a needed copy whose writes fail.
 const FAILING_MAX: Duration = Duration::from_secs(1);
+/// How long a term keeps a carried upload for its client to come back.
+const CARRY_TIME: Duration = Duration::from_secs(15);
 
 /// An object's name, its bytes and its hash, which another thread may still be computing.
 type Object = Shared<BoxFuture<'static, (String, Bytes, Digest)>>;
@@ -71,11 +75,20 @@ impl Sealed {
 impl Upload {
     pub(crate) fn begin(tenure: Arc<Tenure>) -> Upload {
         let id = UploadId { epoch: tenure.epoch, number: tenure.work.change(|work| work.open_upload()) };
+        Upload::named(tenure, id)
+    }
+
+    pub(crate) fn resume(tenure: Arc<Tenure>, id: UploadId) -> Option<Upload> {
+        let claimed = tenure.work.change(|work| work.unclaimed.extract_if(.., |it| *it == id).count());
+        (claimed > 0).then(|| Upload::named(tenure, id))
+    }
+
+    fn named(tenure: Arc<Tenure>, id: UploadId) -> Upload {
         let (node, progress) = (&tenure.node, Arc::<Signal<Progress>>::default());
         let mirrors = node.copies.mirrors.iter().map(|link| (Some(link.number), link.store()));
         let copies = mirrors.chain([(None, node.copies.archive.clone())]).map(|(copy, store)| {
             let (sender, objects) = mpsc::unbounded();
-            node.spawn(write_to(tenure.clone(), copy, Bounded(store), objects, progress.clone()));
+            node.spawn(write_to(tenure.clone(), id, copy, Bounded(store), objects, progress.clone()));
             sender
         });
         let copies = copies.collect();
@@ -198,22 +211,54 @@ impl Progress {
     }
 }
 
+/// The uploads that the `Term` at this chain's end carries, and that no batch has.
+pub(crate) fn carried(chain: &Chain) -> Vec<UploadId> {
+    let (state, edits) = (chain.state(), chain.entries.last().map(|entry| entry.edits()).unwrap_or_default());
+    let named = edits.iter().flat_map(|edit| if let Edit::Term { carried, .. } = edit { &carried[..] } else { &[] });
+    let is_open = |&upload: &UploadId| {
+        upload.epoch < state.epoch()
+            && !state.condemns(upload)
+            && state.waiting().all(|(.., body)| body.upload != upload)
+    };
+    named.copied().filter(is_open).collect()
+}
+
+pub(crate) async fn give_up_unclaimed(tenure: Arc<Tenure>) {
+    let _ = timeout(CARRY_TIME, tenure.ended()).await;
+    tenure.work.change(|work| std::mem::take(&mut work.unclaimed).iter().for_each(|it| work.end_upload(it.number)));
+}
+
 /// Writes each object to one copy, and repeats a write that fails. Tending completes a copy that is still behind in the end.
 async fn write_to(
     tenure: Arc<Tenure>,
+    id: UploadId,
     copy: CopyId,
     store: Bounded,
     objects: mpsc::UnboundedReceiver<Object>,
     progress: Arc<Signal<Progress>>,
 ) {
+    let window = tenure.windows.lock().entry(copy).or_default().clone();
+    // An upload waits for one turn at a time, so that uploads take turns with each other.
+    let (waiting, held) = (tokio::sync::Mutex::new(()), OnceCell::new());
+    let create = async |name: &str, bytes: Bytes| {
+        // A name has its chunk's hash. The seal comes after the listing, and its write makes each name in its folder durable.
+        let list = async || store.list(&layout::upload_folder(id)).await.unwrap_or_default();
+        if id.epoch < tenure.epoch && held.get_or_init(list).await.iter().any(|held| held == name) {
+            return Ok(false);
+        }
+        if bytes.len() < CHUNK_BYTES {
+            return store.create(name, bytes).await;
+        }
+        let turn = waiting.lock().then(async |_alone| window.turn().await).await;
+        window.write(turn, store.create(name, bytes)).await
+    };
     let write = |object: Object| async {
         let (name, bytes, _) = object.await;
         loop {
             // Only a copy with the ledger's label is written to. A mirror checks that for itself.
             let barred =
                 tenure.node.why_not_fresh().filter(|_| copy.is_none()).map(|error| Fault::Down(error.to_string()));
-            let Err(fault) =
-                (if let Some(fault) = barred { Err(fault) } else { store.create(&name, bytes.clone()).await })
+            let Err(fault) = (if let Some(fault) = barred { Err(fault) } else { create(&name, bytes.clone()).await })
             else {
                 break progress.change(|progress| drop(progress.failing.remove(&copy)));
             };

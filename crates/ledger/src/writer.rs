@@ -78,7 +78,9 @@ fn has_upload_to_drop(tenure: &Tenure, chain: &Chain) -> bool {
     let state = chain.state();
     let is_left_over = |upload| !state.condemns(upload) && state.waiting().all(|(.., body)| body.upload != upload);
     tenure.work.change(|work| {
-        work.ended_uploads.retain(|&number| is_left_over(UploadId { epoch: tenure.epoch, number }));
+        let carried = |number| work.carried.iter().copied().find(|upload| upload.number == number);
+        work.ended_uploads
+            .retain(|&number| is_left_over(carried(number).unwrap_or(UploadId { epoch: tenure.epoch, number })));
         !work.ended_uploads.is_empty()
     })
 }

@@ -63,7 +63,8 @@ pub fn apply(state: &mut State, edit: &Edit) -> Vec<Change> {
         Edit::Drop { below, spared } => {
             let epoch = state.epoch();
             let of_this_epoch = |&number: &u64| UploadId { epoch, number };
-            let carried = Vec::from_iter(state.uploads.spared.iter().copied().filter(|upload| upload.epoch < epoch));
+            let is_kept = |upload: &UploadId| upload.epoch < epoch && spared.contains(&upload.number);
+            let carried = Vec::from_iter(state.uploads.spared.iter().copied().filter(is_kept));
             state.uploads.rule_out(of_this_epoch(below), spared.iter().map(of_this_epoch).chain(carried));
         }
         Edit::Mirrors(mirrors) => state.mirrors = *mirrors,

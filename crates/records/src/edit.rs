@@ -42,7 +42,8 @@ pub enum Edit {
     Key { queue: QueueName, hash: Digest, id: BatchId, request: Digest },
     /// A waiting batch was saved with other states than its own, and these are the right ones.
     Link { queue: QueueName, id: BatchId, link: StateTransition },
-    /// This epoch's uploads that are numbered under `below` can no longer be accepted, but for the `spared` ones.
+    /// This epoch's uploads that are numbered under `below` can no longer be accepted, nor can the carried ones, but for those
+    /// whose numbers are `spared`.
     Drop { below: u64, spared: Vec<u64> },
     /// The new number of mirrors.
     Mirrors(u8),

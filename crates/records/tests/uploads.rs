@@ -44,12 +44,14 @@ fn a_new_term_condemns_the_uploads_that_it_does_not_carry() {
     log.push(Edit::Gap(None));
     assert_eq!((condemned(&log, bodies), log.state.leader()), ([true, false, false, false], None));
     log.elect(&[dropped.upload, carried.upload]);
-    log.push(Edit::Drop { below: 9, spared: vec![] });
+    log.push(Edit::Drop { below: 9, spared: vec![carried.upload.number, left.upload.number] });
     assert_eq!(condemned(&log, bodies), [true, false, false, true]);
     assert_eq!(accept(&mut log, left), Err(Refusal::UploadIsOver));
     assert_eq!(accept(&mut log.clone(), carried), Ok(Accepted::New(2)));
+    let mut same_term = log.clone();
+    same_term.push(Edit::Drop { below: 9, spared: vec![] });
     log.elect(&[]);
-    assert_eq!(condemned(&log, bodies), [true, false, true, true]);
+    assert_eq!([log, same_term].map(|log| condemned(&log, bodies)), [[true, false, true, true]; 2]);
 }
 
 /// A coordinator's view may be behind the copy that it sweeps.

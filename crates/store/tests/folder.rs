@@ -78,12 +78,15 @@ async fn damage_never_reads_as_absence() {
 #[tokio::test]
 async fn a_partial_file_is_never_listed_and_goes_once_it_is_stale() {
     let (dir, folder) = folder();
-    let upload = dir.path().join("chain/bodies/1-1");
-    fs::create_dir_all(&upload).unwrap();
-    let partial = File::create(upload.join(".tutti-partial-0")).unwrap();
-    assert!(folder.list("").await.unwrap().is_empty() && upload.join(".tutti-partial-0").exists());
-    partial.set_modified(SystemTime::now() - Duration::from_secs(301)).unwrap();
-    assert!(folder.list("").await.unwrap().is_empty() && !upload.exists());
+    for (path, fresh, stale) in [("chain/log/1", 11, 301), ("chain/bodies/1-1", 0, 11)] {
+        let inside = dir.path().join(path);
+        fs::create_dir_all(&inside).unwrap();
+        let partial = File::create(inside.join(".tutti-partial-0")).unwrap();
+        for (seconds, stays) in [(fresh, true), (stale, false)] {
+            partial.set_modified(SystemTime::now() - Duration::from_secs(seconds)).unwrap();
+            assert!(folder.list("").await.unwrap().is_empty() && inside.exists() == stays);
+        }
+    }
 }
 
 #[tokio::test]

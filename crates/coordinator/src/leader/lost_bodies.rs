@@ -1,12 +1,13 @@
 //! A waiting batch of whose body no sound copy is found. Its client can send the bytes again. If none does, the batch fails.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use tracing::{error, warn};
-use tutti_ledger::{Error, Ledger};
+use tutti_ledger::{Error, Ledger, Term};
 use tutti_records::{BatchId, Cancel, QueueName, Refusal, Request, Seed, State, UploadId};
 
 use super::{Leader, hints};
@@ -50,6 +51,24 @@ impl LostBodies {
         is_certain && time >= ABSENCE_MAX
     }
 
+    /// Notes that a batch's body was not found. After [`ABSENCE_MAX`] it cancels the batch, which would hold its queue for good.
+    async fn note_or_cancel(
+        &self,
+        term: &Term,
+        (queue, id, upload): (&QueueName, BatchId, UploadId),
+        is_certain: bool,
+    ) {
+        let is_due = self.note(upload, is_certain, Instant::now());
+        if is_due && term.view().state().body(queue, id).is_some_and(|body| body.upload == upload) {
+            error!(%queue, batch = id, "no copy of the body has turned up, so the batch fails");
+            if let Err(error) =
+                term.submit(Request::Cancel { queue: queue.clone(), id, reason: Cancel::BodyLost }).await
+            {
+                error!(%queue, batch = id, "cannot fail a batch that has lost its body: {error}");
+            }
+        }
+    }
+
     /// The batches that wait for their bodies, each with whether every copy has answered.
     pub fn of<'a>(&self, state: &'a State) -> Vec<(&'a str, BatchId, bool)> {
         let all = self.0.lock();
@@ -59,18 +78,9 @@ impl LostBodies {
 }
 
 impl Leader {
-    /// Notes that a batch's body was not found. After [`ABSENCE_MAX`] it cancels the batch, which would hold its queue for good.
     pub(super) async fn note_lost_body(&self, queue: &QueueName, id: BatchId, upload: UploadId, is_certain: bool) {
-        let is_due = self.lost_bodies.note(upload, is_certain, Instant::now());
+        self.lost_bodies.note_or_cancel(&self.term, (queue, id, upload), is_certain).await;
         self.pass_on_lost_bodies(None);
-        if is_due && self.term.view().state().body(queue, id).is_some_and(|body| body.upload == upload) {
-            error!(%queue, batch = id, "no copy of the body has turned up, so the batch fails");
-            if let Err(error) =
-                self.term.submit(Request::Cancel { queue: queue.clone(), id, reason: Cancel::BodyLost }).await
-            {
-                error!(%queue, batch = id, "cannot fail a batch that has lost its body: {error}");
-            }
-        }
     }
 
     /// Forgets a body that has been `found`, so that a later loss gets the whole time, and those that no batch waits on.
@@ -131,7 +141,37 @@ impl Leader {
 
 #[cfg(test)]
 mod tests {
+    use tutti_ledger::admin::{self, Copies};
+    use tutti_records::{KeySetRecord, LedgerId, NewBatch, QueueChange, QueueSettings, digest};
+    use tutti_store::Memory;
+
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_batch_is_cancelled_once_its_present_body_has_been_missing_for_ten_minutes() {
+        let (archive, queue) = (Arc::new(Memory::default()), QueueName::from("queue"));
+        admin::init(&Copies::new(archive.clone()), LedgerId { made_ms: 1, random: 1 }, 1, None).await.unwrap();
+        let ledger = Ledger::open(archive, Arc::new(Memory::default()), Default::default(), Default::default());
+        ledger.vacancy().await;
+        let term = ledger.bid().await.unwrap();
+        let change = QueueChange::Add { settings: QueueSettings::default(), keys: KeySetRecord::default() };
+        term.submit(Request::Queue { queue: queue.clone(), change }).await.unwrap();
+        let replaced = term.upload().id();
+        let sealed = term.upload().seal(digest(b""), Seed::random()).await.unwrap();
+        let batch = NewBatch { queue: queue.clone(), body: sealed.body(), ..NewBatch::default() };
+        term.submit(Request::Accept(batch)).await.unwrap();
+
+        let lost = LostBodies::default();
+        for (upload, looks, reason) in
+            [(replaced, 99, None), (sealed.body().upload, 60, None), (sealed.body().upload, 1, Some(Cancel::BodyLost))]
+        {
+            for _ in 0..looks {
+                lost.note_or_cancel(&term, (&queue, 1, upload), true).await;
+                tokio::time::sleep(LOOK_GAP_MAX).await;
+            }
+            assert_eq!(term.view().state().batch(&queue, 1).unwrap().cancel, reason);
+        }
+    }
 
     /// How many looks it takes, a second apart, until the batch is given up.
     fn looks_until_due(lost: &LostBodies, is_certain: impl Fn(u64) -> bool, looks_max: u64) -> Option<u64> {

@@ -193,7 +193,8 @@ impl Attempt<'_> {
     ) -> Result<(Seal, SplitBatch, SavingBody), NotSaved> {
         let Attempt { leader, upload, job, key_set, afresh, .. } = *self;
         let _turn = upload.turn_to_split().await.map_err(NotSaved::Unsealed)?;
-        let (mut splitting, split_already) = match self.head_start(keys).await {
+        let partial = leader.context.partials.longest(upload.owner).map(|(label, _)| label);
+        let (mut splitting, split_already) = match self.head_start(partial.as_ref(), keys).await {
             Some(HeadStart { chunks, inputs, splitting, .. }) => {
                 info!(queue = %upload.queue, job = job.0, chunks = chunks.len(), "going on with a standby's split");
                 leader.handle(Event::Inputs { job, inputs });
@@ -201,7 +202,8 @@ impl Attempt<'_> {
             }
             None => (self.judge(keys, keys.splitters.begin(afresh).await).await?, Vec::new()),
         };
-        let (mut body, mut offset) = (leader.term.upload(), 0);
+        let carried = partial.and_then(|partial| leader.term.resume_upload(partial.upload));
+        let (mut body, mut offset) = (carried.unwrap_or_else(|| leader.term.upload()), 0);
         let mut label = Some(Label { upload: body.id(), owner: upload.owner, queue: upload.queue.clone(), key_set });
         for chunk in split_already {
             offset += chunk.len();
@@ -226,11 +228,10 @@ impl Attempt<'_> {
     }
 
     /// What this coordinator has split of the same bytes, as a standby.
-    async fn head_start(&self, keys: &Arc<OpenKeys>) -> Option<HeadStart> {
+    async fn head_start(&self, partial: Option<&Label>, keys: &Arc<OpenKeys>) -> Option<HeadStart> {
         let Attempt { leader, upload, key_set, afresh, .. } = *self;
-        let (label, _) =
-            leader.context.partials.longest(upload.owner).filter(|it| it.0.key_set == key_set && !afresh)?;
-        leader.context.head_starts.take(label.upload, keys).await.filter(|it| upload.read(|body| it.is_of(body)))
+        let partial = partial.filter(|partial| partial.key_set == key_set && !afresh)?;
+        leader.context.head_starts.take(partial.upload, keys).await.filter(|it| upload.read(|body| it.is_of(body)))
     }
 
     /// Decides whose fault it is if a step of the split has failed.

@@ -74,7 +74,8 @@ async fn fill_mirrors(takeover: &Takeover<'_>) -> Result<()> {
 }
 
 async fn append_mirrors(takeover: &Takeover<'_>, count: u8) -> Result<()> {
-    let Bid::Won(mut chain, appender) = takeover.bid("tutti ledger mirrors", "", Grace::BRIEF, |_| false).await? else {
+    let Bid::Won(mut chain, appender) = takeover.bid("tutti ledger mirrors", "", &[], Grace::BRIEF, |_| false).await?
+    else {
         takeover.repair().await?;
         return Err(Error::Unavailable("the ledger's copies keep disagreeing".into()));
     };

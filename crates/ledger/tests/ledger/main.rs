@@ -12,3 +12,4 @@ mod packs;
 mod restores;
 mod rig;
 mod strangers;
+mod uploads;

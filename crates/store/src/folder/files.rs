@@ -19,6 +19,8 @@ use rustix::io::Errno;
 const PARTIAL: &str = ".tutti-partial-";
 /// A partial file of this age was left by a crash. If it was not, deleting it only fails that write.
 const PARTIAL_AGE_MAX: Duration = Duration::from_secs(300);
+/// The same for a part of a body, which must not outlast its batch. Its writer has given the write up by then, and repeats it.
+const PARTIAL_BODY_AGE_MAX: Duration = Duration::from_secs(10);
 /// A write begins again if a delete removes its new, empty folder. Each attempt that fails needs another such delete.
 const ATTEMPTS_MAX: usize = 64;
 /// Each upload has a folder, so the folders that are remembered need a bound. Forgetting one costs a sync.
@@ -197,7 +199,8 @@ impl Root {
 
     fn sweep(&self, partial: &str) {
         let written = open_at(&self.0, partial, OFlags::NONBLOCK).and_then(|file| file.metadata()?.modified());
-        if written.ok().and_then(|at| at.elapsed().ok()) > Some(PARTIAL_AGE_MAX) {
+        let age_max = if partial.starts_with(crate::BODIES) { PARTIAL_BODY_AGE_MAX } else { PARTIAL_AGE_MAX };
+        if written.ok().and_then(|at| at.elapsed().ok()) > Some(age_max) {
             let _may_be_read_only = self.delete(partial);
         }
     }

@@ -1,0 +1,54 @@
+//! How many whole chunks, of all uploads together, are on their way to one copy.
+//!
+//! Chunks that share a narrow link all end late, and each write has only so long. So the window narrows with each slow write,
+//! and widens with each quick one. Nothing smaller waits for it, so no flood of chunks holds up an entry or a small body.
+
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::Instant;
+
+use crate::waiting::PATIENCE;
+
+const CHUNKS_FIRST: usize = 4;
+const CHUNKS_MAX: usize = 32;
+const QUICK: Duration = PATIENCE.checked_div(5).unwrap();
+const SLOW: Duration = PATIENCE.checked_div(2).unwrap();
+
+pub struct Window {
+    turns: Semaphore,
+    /// The permits of `turns`, with those that are taken.
+    chunks: Mutex<usize>,
+}
+
+impl Default for Window {
+    fn default() -> Self {
+        Window { turns: Semaphore::new(CHUNKS_FIRST), chunks: CHUNKS_FIRST.into() }
+    }
+}
+
+impl Window {
+    /// Turns are given in the order in which they are asked for.
+    pub async fn turn(&self) -> SemaphorePermit<'_> {
+        self.turns.acquire().await.expect("it is never closed")
+    }
+
+    pub async fn write<T, E>(
+        &self,
+        turn: SemaphorePermit<'_>,
+        write: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let began = Instant::now();
+        let result = write.await;
+        let mut chunks = self.chunks.lock();
+        if began.elapsed() > SLOW && *chunks > 1 {
+            *chunks -= 1;
+            turn.forget();
+        } else if began.elapsed() < QUICK && result.is_ok() && *chunks < CHUNKS_MAX {
+            *chunks += 1;
+            self.turns.add_permits(1);
+        }
+        result
+    }
+}
