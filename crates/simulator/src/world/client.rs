@@ -7,9 +7,11 @@ use bytes::Bytes;
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tutti_protocol::JobId;
+use tutti_scheduler::fate::Ending;
 use tutti_scheduler::{Refused, Summary};
 
 use super::progress::Stall;
+use super::request::Requests;
 use super::worker::Worker;
 use super::{Step, World};
 use crate::model::{self, Statement};
@@ -39,6 +41,7 @@ pub(super) struct Client {
     pub quarantined_at: Duration,
     /// When a leader last gave out the id of a batch that the client did not know yet.
     answered_at: Duration,
+    pub requests: Requests,
     /// By batch.
     attempts: Vec<u32>,
     is_told: Vec<bool>,
@@ -54,6 +57,7 @@ impl Client {
             stalls: BTreeMap::new(),
             quarantined_at: Duration::ZERO,
             answered_at: Duration::ZERO,
+            requests: Requests::default(),
             attempts: vec![0; batches],
             is_told: vec![false; batches],
         }
@@ -68,13 +72,17 @@ impl World<'_> {
         if attempt == 0 {
             self.begin_batch(batch);
         }
+        self.end_try(batch, Ending::Lost);
         self.break_off(batch, Duration::ZERO);
         // Any coordinator that believes it leads may get it.
         let is_open = |&index: &usize| {
             self.coordinators[index].leading.is_some() && self.coordinators[index].frozen_until <= self.now
         };
         let leaders: Vec<_> = (0..self.coordinators.len()).filter(is_open).collect();
-        let Some(&index) = leaders.choose(&mut self.rng) else { return self.resubmit(batch, RETRY_PAUSE) };
+        let Some(&index) = leaders.choose(&mut self.rng) else {
+            self.end_try(batch, Ending::Undelivered);
+            return self.resubmit(batch, RETRY_PAUSE);
+        };
         let crate::Batch { queue, is_for_previous_keys, .. } = self.scenario.batches[batch];
         let (name, scheduler) = (model::queue_name(queue), &self.leading(index).scheduler);
         let Some(record) = scheduler.queue(&name) else { return self.resubmit(batch, RETRY_PAUSE) };
@@ -90,6 +98,7 @@ impl World<'_> {
 
     pub(super) fn refuse(&mut self, batch: usize, refused: Refused) {
         self.trace(|| format!("batch {batch} is refused: {refused}"));
+        self.end_try(batch, Ending::Refused { is_sure: false });
         self.referee.record.refusals += 1;
         self.referee.record.batches[batch].hints.push(refused.retry_after);
         self.referee.require(!refused.retry_after.is_zero(), "P6", || "a refusal has no retry hint".into());
@@ -109,6 +118,7 @@ impl World<'_> {
     /// The acknowledgement may be lost on its way. The batch is saved all the same, and is sent again.
     pub(super) fn acknowledge(&mut self, batch: usize, id: u64) {
         self.referee.acknowledged(self.scenario.batches[batch].queue, batch, id);
+        self.end_request(batch);
         let is_lost = self.rng.random_bool(self.scenario.network.mischief);
         if !self.client.is_told[batch] {
             (self.client.is_told[batch], self.client.answered_at) = (!is_lost, self.now);
@@ -180,6 +190,7 @@ impl World<'_> {
         let batch = self.referee.statement(job).index;
         self.trace(|| format!("id {id} of queue {queue}, batch {batch}, has its outcome"));
         self.referee.published(queue, id, job, outcome);
+        self.note_saved(job);
         self.client.calm_at = self.client.calm_at.max(self.now);
         self.send_next(batch, true);
     }

@@ -16,6 +16,7 @@ mod opening;
 mod operator;
 mod progress;
 mod reader;
+mod request;
 mod upload;
 mod worker;
 mod zones;

@@ -30,6 +30,7 @@ impl World<'_> {
     pub(super) fn open_upload(&mut self, index: usize, statement: Statement, key_set: KeySetIndex) {
         let (job, Statement { index: batch, queue, keys, .. }) = (JobId(self.rng.random()), statement.clone());
         self.referee.opened(job, statement);
+        self.begin_try(batch, index, job);
         self.uploads.insert(batch, Upload { coordinator: index, job, next_slice: 1 });
         let was_streamed = self.scenario.batches[batch].filling.is_some();
         let open_job = Job { queue, key_set, is_open: true, is_empty: true, was_streamed, ..Job::default() };
@@ -71,6 +72,7 @@ impl World<'_> {
 
     pub(super) fn interrupt(&mut self, batch: usize, interruption: Interruption) {
         self.trace(|| format!("batch {batch} breaks off: {interruption:?}"));
+        self.end_request(batch);
         self.break_off(batch, interruption.unnoticed_for);
         self.resubmit(batch, interruption.pause);
         if interruption.repeats > 0 {
@@ -194,7 +196,7 @@ impl World<'_> {
         self.scenario.batches[batch].link.is_some_and(|link| link.rewinds)
     }
 
-    fn named_id(&self, batch: usize) -> Option<BatchId> {
+    pub(super) fn named_id(&self, batch: usize) -> Option<BatchId> {
         let batches = &self.scenario.batches[..=batch];
         let place = || batches.iter().filter(|other| other.queue == batches[batch].queue).count() as u64;
         self.scenario.archive.filter(|archive| archive.names_ids).map(|_| place())
