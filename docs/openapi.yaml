@@ -265,6 +265,17 @@ paths:
         - $ref: "#/components/parameters/ReprDigest"
       requestBody: *submitBatchBody
       responses: *submitBatchResponses
+  /v1/trial:
+    post:
+      operationId: trial
+      summary: Read up to 1 MiB and drop it, so that a client with a slow upload can see whether this coordinator is quicker
+      requestBody: *submitBatchBody
+      responses:
+        "204": { description: All of it has come. }
+        "400": { $ref: "#/components/responses/Problem" }
+        "401": { $ref: "#/components/responses/Problem" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "503": { $ref: "#/components/responses/Retry" }
   /v1/outcomes:
     get:
       operationId: listOutcomes

@@ -16,6 +16,9 @@ pub const REPR_DIGEST: &str = "repr-digest";
 /// The least that is worth resuming. A coordinator holds nothing of a shorter body.
 pub const RESUMABLE_BYTES_MIN: usize = 1 << 20;
 
+/// The most that `POST /v1/trial` takes.
+pub const TRIAL_BYTES: usize = 1 << 20;
+
 /// The header in which `/readyz` tells a caller with a token its coordinator's [`Role`].
 pub const ROLE_HEADER: &str = "tutti-role";
 

@@ -184,7 +184,7 @@ impl Client {
                 }, if due.is_some() => {
                     let is_free = |k: &usize| untried.contains(k) || retries.iter().any(|it| it.1 == *k && it.0 <= Instant::now());
                     let (_, next) = due.expect("the branch is enabled");
-                    let coordinator = request.replace_leader(None).filter(is_free).unwrap_or(next);
+                    let coordinator = request.ask_next(None).filter(is_free).unwrap_or(next);
                     untried.retain(|&k| k != coordinator);
                     retries.retain(|&(_, k)| k != coordinator);
                     in_flight.push(self.attempt_with(coordinator, request, progress.entry(coordinator).or_default().clone()));
@@ -230,7 +230,14 @@ impl Client {
     /// Waits until each upload in flight is held up by its own coordinator, and not by the client's link. A large body's
     /// hedge delay is seconds long, and an upload into a slow zone may go on moving for minutes.
     async fn until_all_lag(&self, request: &Request, sealed_at: Instant, uploads: &BTreeMap<usize, Progress>) {
-        join_all(uploads.iter().map(|(&to, progress)| self.until_held_up(to, request, sealed_at, progress))).await;
+        let until_lags = async |(&to, progress)| {
+            tokio::select! {
+                biased;
+                () = self.until_held_up(to, request, sealed_at, progress) => {}
+                () = self.until_crawling(to, request, progress) => {}
+            }
+        };
+        join_all(uploads.iter().map(until_lags)).await;
     }
 
     /// A full link may lose the questions to a sound coordinator. So silence counts only while the upload stands still.

@@ -65,7 +65,7 @@ impl Client {
                 biased;
                 answer = answer => role = answer,
                 Some(leader) = another_leads => {
-                    request.replace_leader(Some(leader));
+                    request.ask_next(Some(leader));
                     return if matches!(role, Some(Role::Leader | Role::CutOff)) { Lag::Replaced } else { Lag::Silent };
                 }
                 Some(()) = another_is_ready => return Lag::Silent,

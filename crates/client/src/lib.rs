@@ -25,6 +25,7 @@
 //! # }
 //! ```
 
+mod crawl;
 mod exchange;
 mod follow;
 mod hedge;

@@ -35,8 +35,8 @@ pub(crate) struct Request {
     pub has_ticket: bool,
     has_unanswered_copy: AtomicBool,
     was_attempted: AtomicBool,
-    /// A coordinator that has just said that it leads, and so gets the next attempt.
-    leader: Mutex<Option<usize>>,
+    /// A coordinator that has just shown that it leads, or is quick, and so gets the next attempt.
+    next: Mutex<Option<usize>>,
 }
 
 pub(crate) enum Body {
@@ -66,7 +66,7 @@ impl Request {
             has_ticket: false,
             has_unanswered_copy: false.into(),
             was_attempted: false.into(),
-            leader: Mutex::default(),
+            next: Mutex::default(),
         }
     }
 
@@ -125,8 +125,8 @@ impl Request {
     }
 
     /// Replaces the coordinator that gets the next attempt, and gives the one before.
-    pub fn replace_leader(&self, leader: Option<usize>) -> Option<usize> {
-        std::mem::replace(&mut self.leader.lock().expect("nothing panics under this lock"), leader)
+    pub fn ask_next(&self, coordinator: Option<usize>) -> Option<usize> {
+        std::mem::replace(&mut self.next.lock().expect("nothing panics under this lock"), coordinator)
     }
 
     /// The route that resumes this batch. Only an id or a query follows the last `/batches` of its path.

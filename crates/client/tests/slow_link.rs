@@ -189,11 +189,12 @@ async fn an_upload_that_stands_still_half_way_gets_a_rival() {
     }
 }
 
-/// Its pauses are longer than the hedge delay, but no longer than it has been moving. Another coordinator is ready.
+/// Its pauses are longer than the hedge delay, but no longer than it has been moving. Another coordinator is ready, but
+/// the link is the client's, so that one takes a body no more quickly.
 #[tokio::test(start_paused = true)]
 async fn an_upload_that_has_long_been_slow_may_pause_for_longer() {
     let (_held, (slow_url, slow)) = (hold_the_clock(), listen());
-    let client = Client::new(vec![slow_url, serve_saving()], "token", None).unwrap();
+    let client = Client::new(vec![slow_url, serve_ready(|_| std::future::pending())], "token", None).unwrap();
     let take = async {
         let (mut upload, mut part) = (BufReader::new(slow.accept().await.unwrap().0), vec![0; PART_BYTES]);
         let mut head = String::new();
@@ -217,7 +218,6 @@ async fn an_upload_that_has_long_been_slow_may_pause_for_longer() {
 
 /// The first coordinator answers questions at once, and takes the batch in about a minute.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a coordinator that crawls holds the batch")]
 async fn a_coordinator_that_crawls_is_left_for_a_quicker_one() {
     tokio::spawn(turn_the_clock());
     let crawling = serve_ready(|body| async move {
@@ -230,5 +230,5 @@ async fn a_coordinator_that_crawls_is_left_for_a_quicker_one() {
     let client = Client::new(vec![crawling, serve_saving()], "token", None).unwrap();
     let submitted =
         client.with_patience(Duration::from_secs(3600)).submit(vec![0; PARTS * PART_BYTES].into(), "key").await;
-    assert_eq!(submitted.unwrap().batch_id, 7, "known issue: a coordinator that crawls holds the batch");
+    assert_eq!(submitted.unwrap().batch_id, 7);
 }

@@ -88,6 +88,7 @@ pub(super) fn authorize(caller: Option<&Caller>, method: &Method, path: &str) ->
         (&Method::PUT, ["batches", _]) | (&Method::PATCH, ["uploads"] | ["uploads", _]) => {
             (TokenRole::Submit, is_in_scope)
         }
+        (&Method::POST, ["trial"]) if named.is_none() => (TokenRole::Submit, true),
         // Adding is left to the fleet's admin, since the folder could hold another queue's keys.
         (&Method::POST, ["keys", _, "switch" | "remove"]) => (TokenRole::Admin, is_in_scope),
         _ => (TokenRole::Admin, scope.is_none()),

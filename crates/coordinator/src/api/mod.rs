@@ -49,6 +49,7 @@ pub(crate) fn routes(node: Arc<Node>) -> Router {
         .route("/v1/queues/{queue}", put(queues::add).patch(queues::set).delete(queues::remove))
         // Only the leader can answer the routes above this line.
         .route_layer(middleware::from_fn_with_state(node.clone(), forward::to_leader))
+        .route("/v1/trial", post(resume::trial))
         .merge(routes_of_a_queue("/v1", &node))
         .merge(routes_of_a_queue("/v1/queues/{queue}", &node))
         .route_layer(middleware::from_fn(parameters::check))

@@ -1,11 +1,15 @@
 //! `GET` and `PATCH /v1/uploads/ID`: how much of an upload this coordinator holds, and the rest of it.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use axum::body::Body;
 use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use tutti_api::{PREFIX_DIGEST, UPLOAD_COMPLETE, UPLOAD_OFFSET};
+use futures::TryStreamExt;
+use http_body_util::{BodyExt, Limited};
+use tokio::time::timeout;
+use tutti_api::{PREFIX_DIGEST, TRIAL_BYTES, UPLOAD_COMPLETE, UPLOAD_OFFSET};
 use tutti_records::{Digest, checksum};
 
 use super::call::{Answer, Call};
@@ -13,10 +17,23 @@ use crate::partials;
 use crate::problem::Problem;
 use crate::upload::{Prefix, Terms};
 
+const TRIAL_TIME_MAX: Duration = Duration::from_secs(30);
+const ONLY_THE_REST: &str = "to resume an upload, PATCH /v1/uploads with all the rest of its body, and with the headers \
+                             `Upload-Complete: ?1`, `Upload-Offset: BYTES` and `Tutti-Prefix-Digest: sha-256=:DIGEST:`";
+
 pub(super) async fn offset(call: Call) -> Answer<Response> {
     let offset: usize = held(&call, &call.terms()?)?.iter().map(Bytes::len).sum();
     let headers = [(UPLOAD_COMPLETE, "?0"), (header::CACHE_CONTROL.as_str(), "no-store")];
     Ok((StatusCode::NO_CONTENT, [(UPLOAD_OFFSET, offset)], headers).into_response())
+}
+
+/// `POST /v1/trial` reads a short body and drops it, so that a client can see whether to move a slow upload here.
+pub(super) async fn trial(body: Body) -> Answer<StatusCode> {
+    let read = Limited::new(body, TRIAL_BYTES).into_data_stream().try_for_each(async |_| Ok(()));
+    match timeout(TRIAL_TIME_MAX, read).await {
+        Ok(Ok(())) => Ok(StatusCode::NO_CONTENT),
+        _ => Err(Problem::bad_request(format!("a trial has at most {TRIAL_BYTES} bytes, within {TRIAL_TIME_MAX:?}"))),
+    }
 }
 
 /// What the request leaves out of its body.
@@ -40,9 +57,6 @@ pub(super) async fn prefix(call: &Call, terms: &Terms) -> Answer<Prefix> {
     });
     prefix.await?.ok_or_else(|| Problem::not_held(if bytes < length { bytes } else { 0 }))
 }
-
-const ONLY_THE_REST: &str = "to resume an upload, PATCH /v1/uploads with all the rest of its body, and with the headers \
-                             `Upload-Complete: ?1`, `Upload-Offset: BYTES` and `Tutti-Prefix-Digest: sha-256=:DIGEST:`";
 
 /// The same for every copy of an upload that one token sends, and for no other.
 pub(super) fn owner(Call { caller, queue, .. }: &Call, terms: &Terms) -> Digest {
