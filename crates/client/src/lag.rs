@@ -53,8 +53,14 @@ impl Client {
                 self.until_another_is_ready(coordinator).await
             };
             let is_cut_off = role == Some(Role::CutOff);
+            let patience = match role {
+                Some(Role::CutOff) => Duration::ZERO,
+                // A leader that is merely late has no rival, so this can raise no false alarm.
+                Some(Role::Leader) => HEAD_START,
+                Some(Role::Standby) | None => SILENCE_BESIDE_LEADER_MAX,
+            };
             let another_leads = async {
-                sleep(if is_cut_off { Duration::ZERO } else { SILENCE_BESIDE_LEADER_MAX }).await;
+                sleep(patience).await;
                 self.first_of_others(coordinator, |other| self.until_leading(other)).await
             };
             let answer = async {
