@@ -74,7 +74,8 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 |---|---|---|
 | [A crowded fleet works for throughput, and small batches pass a large one](slowest-batches.md) | in the simulator, 15 of 16 queues then keep 12 s through the loss of a zone | the largest rollup waits up to 38 s |
 | [Rollups share a fleet, earliest deadline first](queues.md) | one rollup leaves a large fleet idle most of the time | about 1,500 lines, and only one large set of keys is warm |
-| [A batch is proven while it fills](streaming.md) | two fifths of the work needs no challenge | a broken upload is sent again whole |
+| [A batch is proven while it fills](streaming.md) | two fifths of the work needs no challenge | a client must keep the body until its answer |
+| [An upload outlives its leader](resuming.md) | each mirror already has all but its last MiB | one more copy of each large body in each coordinator's memory |
 | [Admission goes by measured speed](admission.md) | a saved batch must be proven, and a count of workers does not say whether it will be in time | only a proof measures that speed |
 | [Workers say which keys they hold, and the leader only adds to that](placement.md) | a saved placement is wrong whenever a disk is lost | a new leader first waits to hear from them |
 | [Every zone holds every key, six copies are enough, and a far, lossy or narrow zone is left out](zones.md) | it was luck whether a key survived a zone in enough places | a zone that has recovered stays out for up to seven probes |

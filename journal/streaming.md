@@ -4,7 +4,7 @@
 
 **An upload may stay open while the sequencer fills its batch, and workers meanwhile do the tasks that need no challenge. Nothing
 is saved or promised until the body ends, which *seals* the batch.** The wait from the seal is then 0.62 times a whole upload's.
-The price is that a client sends the whole body again after any break. A batch that does not fill was once [padded
+A client once sent the whole body again after any break, and now [resumes](resuming.md). A batch that does not fill was once [padded
 early](batch-format.md#a-batch-that-does-not-fill), and can now be proven at [a smaller size](sizes.md).
 
 Below, the *referee* is the simulator's checker.

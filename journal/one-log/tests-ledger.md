@@ -14,7 +14,7 @@ Each row is a file of `7d0ced82`. The new tests are in `crates/ledger/tests/ledg
 | `late_backups` | A late backup undoes settings or keys; a cancelled batch is proven | `restores::a_late_backup_brings_back…`, `…beyond_a_hole…`, `backups::a_backup_that_follows…`, `damage::an_entry_that_is_ruined_in_every_copy…` | Joining sets of keys |
 | `limits` | Both groups go back; a record is lost everywhere | `forgetting::both_groups_go_back…`, `…a_hole_in_every_copy…`, `packs::a_key_whose_entry_cannot_be_read…` | |
 | `losses` | Old or empty disks; resumed leaders; crashes between writes | `forgetting::mirrors_that_are_emptied…`, `…a_mirror_that_is_emptied_under…`, `elections::a_deposed_leader_neither…`, `packs::a_leader_that_stalls…`, the simulation | A ledger from before its archive |
-| `lost_bodies` | A body that no copy has | `bodies::a_body_is_whole_if_each_chunk…`; `crates/records` for the `Body` edit; the coordinator's `lost_bodies` counts the ten minutes; **no test has the cancel that follows,** which was only tried once on real processes ([the checks](checks.md)) | A lone coordinator's separate files |
+| `lost_bodies` | A body that no copy has | `bodies::a_body_is_whole_if_each_chunk…`; `crates/records` for the `Body` edit; the coordinator's `lost_bodies` counts the ten minutes and makes the cancel | A lone coordinator's separate files |
 | `lost_records` | A lost idempotency key gets a second id | `packs::a_key_whose_entry_cannot_be_read…`, `…no_damage_to_the_caches_file…` | Audits of a store; packs of keys |
 | `names` | A misnamed entry; an epoch that falls | `damage::any_ruined_or_missing_object…` (an entry names its own slot, and a misnamed one is missing in one slot and damaged in another), `elections::the_epoch_never_falls…` | Epochs outside the log |
 | `objects` | The rules of a store | The suite in `crates/testing`, on every store | |
@@ -28,7 +28,7 @@ Each row is a file of `7d0ced82`. The new tests are in `crates/ledger/tests/ledg
 | `seeds` | A second seed; a deposed leader's body | The seed is in the seal, and comes back with the body in each test of `bodies`. `crates/records/tests/uploads.rs`; `bodies::what_a_deposed_leader…` | Seeds of zeros, which the import refuses |
 | `stalls` | Unreadable entries stop elections | `damage::an_entry_that_is_ruined…`, `…a_last_entry_that_is_sound_nowhere…` | A damaged record that stops one queue |
 | `two_histories` | Trials, old copies and second archives share ids | `backups::a_fork…`, `forgetting::a_mirror_that_returns_with_another_history…`, `restores::two_confirmed_histories…`, `…a_clock_that_is_behind…`, `strangers::a_standby_with_a_stale_copy…` | Claims on an archive; serving without one |
-| `waits` | Slow and hung calls; requests in doubt | `outages::a_slow_archive…`, `…only_the_request_that_is_being_written…`, `elections::a_takeover_costs_an_aged_ledger…`, `bodies::an_open_upload_outlasts…` | Catching the archive up after an outage. **No test has** large bodies on a narrow link, or a body that is too large for the archive |
+| `waits` | Slow and hung calls; requests in doubt | `outages::a_slow_archive…`, `…only_the_request_that_is_being_written…`, `elections::a_takeover_costs_an_aged_ledger…`, `bodies::an_open_upload_outlasts…` | Catching the archive up after an outage. `uploads` has large bodies on a narrow link, and a body that is too large for the archive |
 
 ## The ledger's other tests
 

@@ -24,7 +24,7 @@ A new test with no path is in `crates/records/tests/`. "The same" means a test o
 | `neighbours::a_queue_that_is_removed_during_an_upload_gets_no_batch` | `queues::a_name_that_is_added_again_carries_on` has the refusal, and `uploads` the body's end |
 | `neighbours::a_repeated_request_waits_for_the_first_and_writes_nothing` | `conditions::a_key_stands_for_one_body_and_one_id_for_good` shows that a repeat writes no edit. Copies of one upload no longer wait for each other: each streams its body as it comes |
 | `neighbours::a_backup_of_a_busy_queue_has_the_tip_of_its_last_outcome` | Gone: the outcome and the tip are one edit, and a backup is a chain of whole entries |
-| `neighbours::a_flood_of_chunks_or_of_batches_gets_only_its_turn`, `all_the_queues_together_have_one_window_of_chunks`, `repeated_requests_do_not_pile_up_behind_a_store_that_is_silent` | **Not pure: the ledger's to test** |
+| `neighbours::a_flood_of_chunks_or_of_batches_gets_only_its_turn`, `all_the_queues_together_have_one_window_of_chunks`, `repeated_requests_do_not_pile_up_behind_a_store_that_is_silent` | **Not pure: the ledger's to test.** Its `uploads::a_flood_of_chunks_gets_only_its_turn` has the first two |
 | `names::ids_that_were_pruned_or_lost_in_a_restore_are_not_missing` | `restores::no_id_up_to_the_last_is_given_out_again`. The state lists lost ids, so a missing edit never reads as lost |
 | The other four of `names` | Gone: no record has a name of its own. A state is one hashed object. **Damage to an object is the ledger's to test** |
 | `room` and `saving`, all | Not pure. They tested the room in redb and etcd, and bits that flip on the way to them. **A full disk, and the reading back of a write, are the store's and the ledger's to test** |

@@ -1,0 +1,62 @@
+# An upload outlives its leader
+
+*Begun on 2027-01-10.*
+
+**Every coordinator keeps the chunks that its mirror is sent, and a standby splits them as they come. A client that has lost its coordinator sends another only the rest, under the
+digest of what it leaves out. The next leader goes on with its own split, and with the chunks that the copies have.** The price is a second copy of each large body in each
+coordinator's memory for 15 s, up to 256 MiB, and up to 16 more executors on a standby.
+
+## The problem
+
+[An open batch](streaming.md) was one slow request, and after any break the client sent it again from its start. In the run of sixteen rollups, the loss of the leader's zone cost 1.4 s for that,
+and a fleet with no time to spare never won the second back. Before it could begin, the client needed 1 to 1.25 s to notice a frozen leader. Yet each mirror already had all but the last MiB.
+
+## The floor
+
+After a fault at the seal, what must remain is the election, the bytes that only the lost leader had, and the batch's late work. With chunks of 1 MiB those bytes take 8 ms at 1 Gbit/s. So "no byte twice" is not
+reached: a client sends again the part of a chunk that had not been passed on, and whatever it wrote to the dead leader. Flushing short chunks would save at most those 8 ms, for more objects in the archive. Not built.
+
+## What the client says
+
+| Option | |
+|---|---|
+| The IETF's draft as it stands | Its upload resource is named in a 104 answer, which hyper's server cannot send. Its offset may never fall, so every byte would have to be saved before it counted. |
+| Send to two coordinators from the start | It doubles the client's link for every batch. |
+| **The draft's fields, on a resource that the id or the key names** | The offset is a hint. The client keeps the whole body, as it always did. |
+
+An offset alone could join the start of one body to the end of another: a client that packs a batch again keeps its id. So the request has the SHA-256 of the bytes that it leaves out, and the coordinator
+hashes what it holds when it is used, and not when it came. That also covers a bad bit in between. From there on the request is an ordinary upload whose first bytes came from memory, so it needs no state of its own.
+A standby that passes an upload on to a new leader uses the same two requests.
+
+A partial upload is found by the digest of its token, its queue, and its id or key. The leader passes that on as a hint, so the ledger stores nothing new. A hint that is late, a chunk that is missing and a full memory each cost only time.
+
+## When the client turns
+
+| Option | |
+|---|---|
+| A shorter timeout | A busy leader would lose its uploads, and its early work with them. |
+| A long poll at each other coordinator, for the next term | It also fires when the client's own coordinator is a sound standby, and misses a term that began before the upload. |
+| **`/readyz` says the role.** Once its own coordinator is late, the client asks the others who leads | The election decides, so there is no false alarm to tune. A leader that is cut off but still answers says `cut-off`. |
+
+A coordinator that answers at once but takes a body slowly looks just like a slow link of the client's. A second copy of the batch would tell them apart, but it would replace the first copy's job at the leader.
+So the client sends another coordinator a MiB of zeros, and moves if that goes twice as fast.
+
+## The job is new
+
+We had planned to go on under the same job. That is unsafe. Workers may hold inputs from the bytes beyond the offset, where the client may now send others, and their sound replies would then convict them. With a named id
+they may also have had challenges from a seed that died with the leader. So the job is new, and workers [compare each input and keep their early work](streaming.md#the-same-body-a-second-time), as before. What that leaves is
+that the new leader sends each input again. An order that names an input by its digest would spare that. Not built.
+
+## The chunks are carried
+
+A `Term` names the uploads that its bidder holds. The new leader lists each copy's folder once, and sends what is missing. A chunk's name has its hash, so a different body under the same name is as safe as the same one.
+A `Drop` used to keep every carried upload for the whole term, so an abandoned body would have stayed on disk. It now spares a carried upload by its number, like any other, and the term gives one up after 15 s.
+
+Writing the test of a narrow link showed a fault: each upload kept eight chunks on their way to a copy, and each write had 10 s. So two bodies on a link of under 1.6 MB/s would time each other out. All uploads now share one window for each
+copy, which narrows with slow writes. Objects under a chunk's size pass it.
+
+## One machine for a request's fate
+
+Four loops were nested: over leaders, changes of keys, sets of keys, and executors. `Fate` (`scheduler/src/fate.rs`) now decides each step, and one loop carries the steps out, for direct and forwarded requests alike.
+One behaviour changed: after its client has hung up, a request makes no further try. The simulator runs each request through the same `Fate`, and checks against the real ledger that no refused request has saved its batch.
+Its client still chooses its own pauses, and it splits nothing, so only unit tests and real processes cover the tries at splitting.
