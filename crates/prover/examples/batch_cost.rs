@@ -116,7 +116,7 @@ fn time_slice(circuit: Arc<dyn Circuit<Fr>>, slice: SliceId, input: &Bytes, repe
         for task in Task::of_circuit(false) {
             let task_start = thread_seconds();
             run.run(task, Some(&key), &challenges[..task.round() as usize]).unwrap();
-            if task.round() as usize > 0 {
+            if task.challenges_needed() > 0 {
                 later += thread_seconds() - task_start;
             }
         }
