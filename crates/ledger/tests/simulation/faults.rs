@@ -34,7 +34,7 @@ pub enum Fault {
     Resign,
     Repair,
     ChangeMirrors,
-    /// A command that only reads takes some entry to be confirmed.
+    /// A command that appends nothing takes some entry to be confirmed.
     Inspect,
     /// The group goes back to older versions, or to nothing.
     GoBack,
@@ -100,7 +100,9 @@ impl Faults {
                 let is_lost = turn == Turn::Mirrors && dice.percent(50);
                 self.command(if is_lost { Command::MirrorsLost(count) } else { Command::Mirrors(count) });
             }
-            (Fault::Inspect, _) => self.command(dice.one_of([Command::Status, Command::Backup(Arc::default())])),
+            (Fault::Inspect, _) => {
+                self.command(dice.one_of([Command::Status, Command::Mend, Command::Backup(Arc::default())]))
+            }
             (_, Turn::Nobody) => {}
             (Fault::Double, Turn::Archive) => {
                 let wins = |call: &Call| call.fills_slot().then_some(Fate::AlsoWins);

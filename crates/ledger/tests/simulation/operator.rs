@@ -33,6 +33,7 @@ pub enum Command {
     MirrorsLost(u8),
     NewArchive,
     Status,
+    Mend,
     Backup(Arc<Memory>),
     AddAbandoned(Arc<Memory>),
     Restore {
@@ -70,6 +71,7 @@ impl Command {
             Command::MirrorsLost(count) => format!("mirrors {count} --lost"),
             Command::NewArchive => "init --new-archive".into(),
             Command::Status => "status".into(),
+            Command::Mend => "mend".into(),
             Command::Backup(_) => "backup".into(),
             Command::AddAbandoned(_) => "restore --from".into(),
             Command::Restore { from, last_ids } => format!("restore {last_ids}, with a backup: {}", from.is_some()),
@@ -89,7 +91,8 @@ impl Command {
                 admin::set_mirrors(&copies.clone().with_lost_mirrors(), count).await.map(|()| None)
             }
             Command::NewArchive => admin::new_archive(copies).await.map(|_| None),
-            Command::Status => admin::status(copies).await.map(|status| status.view),
+            Command::Status => admin::audit(copies).await.map(|status| status.view),
+            Command::Mend => admin::mend(copies).await.map(|()| None),
             Command::Backup(out) => admin::backup(copies, reach(&out)).await.map(Some),
             Command::AddAbandoned(from) => admin::add_abandoned(copies, vec![reach(&from)]).await.map(|_| None),
             Command::Restore { from, last_ids } => {
