@@ -519,10 +519,10 @@ The runs had no settler, payments, upgrade, joined worker or zone, and bear on n
 
 Thirteen more leads were about the ledger on etcd, its guard and its restores. That code is gone, and they were not tried on the one log.
 
-## Leads that nobody has settled
+The last three leads were all true:
 
-None of these can lose data or give a wrong proof.
-
-- Once a queue's last proof is another circuit's, the settler settles none of the earlier payments, even with `--hold-after`.
-- A liar whose two errors cancel in the proof may get an honest worker quarantined, since `convict_author_of_wrong_sum` judges a sum by the replies in the proof. About 150 batches did not show it. An end-to-end test later did, once, going by its logs: the sound worker fell silent, and the liar redid every slice, each with the reply of the slice before. That is now a known issue. The cure would be to check a slice's own equation before its reply convicts anybody. That test's liar is now `stuck`, whose errors cannot cancel.
-- `tutti payments rewind`, given a queue with no proof, goes to the genesis if the queue that proved its batches was removed. That was seen once. It says so, and `--receipt` takes the state forward again.
+| Lead | Result |
+|---|---|
+| Once a queue's last proof is another circuit's, the settler settles none of the earlier payments, even with `--hold-after` | Fixed for `--hold-after`: `held_back_before_another_circuit`. Without that flag the settler still stops, since it may have been given the wrong queue |
+| A liar whose two errors cancel in the proof gets a sound worker quarantined, since `convict_author_of_wrong_sum` judges a sum by the replies in the proof | A known issue. About 150 batches did not show it, and an end-to-end test later did, once: the sound worker fell silent, and the liar redid every slice, each with the reply of the slice before. The cure would be to check a slice's own equation before its reply convicts anybody. That test's liar is now `stuck`, whose errors cannot cancel |
+| `tutti payments rewind`, given a queue with no proof, goes to the genesis if the queue that proved its batches was removed | A known issue. The command looks for a proof of the state in each other queue, and no route lists the removed queues. The cure is such a route |

@@ -18,6 +18,8 @@ const LOOK_TIME_MAX: Duration = Duration::from_secs(2);
 pub struct Backlog {
     client: Client,
     follower: Follower,
+    /// The last batch that the operator lets be settled.
+    hold_after: Option<u64>,
     /// The follower's place.
     read_to: u64,
     /// The last confirmed batch.
@@ -44,12 +46,13 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn new(client: Client, receipts: Vec<Proof>) -> Backlog {
+    pub fn new(client: Client, receipts: Vec<Proof>, hold_after: Option<u64>) -> Backlog {
         let (follower, proofs, lost) = (client.follow(0), BTreeMap::new(), BTreeSet::new());
         let receipts = receipts.into_iter().map(|receipt| (receipt.batch_id, receipt)).collect();
         Backlog {
             client,
             follower,
+            hold_after,
             read_to: 0,
             after: 0,
             proofs,
@@ -173,6 +176,9 @@ impl Backlog {
             State::Published { public_inputs, proof } => {
                 match Proof::parse(batch_id, &public_inputs, &proof, key.as_deref()) {
                     Ok(proof) => self.keep_proof(proof),
+                    Err(_) if self.hold_after.is_some_and(|last| batch_id > last) => {
+                        info!(batch = batch_id, "passing over another circuit's batch, which is held back");
+                    }
                     Err(error) => self.unusable = Some(format!("cannot use batch {batch_id}: {error:#}")),
                 }
             }

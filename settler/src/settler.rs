@@ -41,7 +41,7 @@ impl Settler {
         let contract = Contract::connect(&options.rpc, options.contract).await?;
         let pool = Rc::new(Pool::new(contract.clone(), options)?);
         let mut settler = Settler {
-            backlog: Backlog::new(cluster, options.receipts()?),
+            backlog: Backlog::new(cluster, options.receipts()?, options.hold_after),
             verifiers: Verifiers::new(contract.clone(), &options.verifier),
             sender: Sender::new(pool.clone(), options),
             withdrawals: Withdrawals::new(pool, options),

@@ -86,6 +86,7 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, stalls::a_lost_batch_that_cannot_be_read_again);
         start(scope, rollup, stalls::a_lost_batch_that_returns);
         start(scope, rollup, stalls::proof_of_another_circuit);
+        start(scope, rollup, stalls::held_back_before_another_circuit);
     });
 }
 

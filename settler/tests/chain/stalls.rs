@@ -147,6 +147,19 @@ pub async fn proof_of_another_circuit(rollup: &Rollup) {
     reports(&settler, &[("included_batch", 2), ("failing", 0)]).await;
 }
 
+/// The queue has moved on to another circuit, and the operator names the last batch of payments.
+pub async fn held_back_before_another_circuit(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.publish([0, 1], 0);
+    stage.publish([1, 2], 0);
+    stage.queue().outcomes[1]["public_inputs"] = json!([word(1)]);
+    let settler = stage.settler("--hold-after 1");
+    settler.says("following").await;
+    stage.turn().await;
+    stage.chain.mine().await;
+    assert_eq!(stage.chain.settled().await, [1]);
+}
+
 pub async fn replaced_token(rollup: &Rollup) {
     replace_the_token(rollup, "", b"new").await;
 }
