@@ -46,6 +46,8 @@ pub struct Shown {
     /// The last of those slots that another ledger's leader has filled, before it saw the label. That is a loser too.
     pub foreign: Option<Position>,
     pub is_settled: bool,
+    /// The last entry that a mirror tells a fresh check of. Its disk may have more, from a write that has not returned.
+    pub announced: Option<Position>,
 }
 
 impl Shown {
@@ -57,7 +59,11 @@ impl Shown {
     pub async fn of_mirror(link: &MirrorLink, known: Option<Position>) -> Result<Shown> {
         let (head, loose) = try_join!(link.head(), layout::loose(link))?;
         let label = head.label.ok_or_else(|| Error::Unavailable("it has no label yet".into()))?;
-        Ok(Shown { is_settled: head.is_settled, ..Shown::read(link, label, head.era, loose, known).await? })
+        Ok(Shown {
+            is_settled: head.is_settled,
+            announced: head.last,
+            ..Shown::read(link, label, head.era, loose, known).await?
+        })
     }
 
     async fn read(
@@ -80,7 +86,7 @@ impl Shown {
             }
         }
         let era = loose.last().map_or(0, |last| last.era).max(era).max(label.era);
-        Ok(Shown { label, era, loose, slots, damaged, foreign, is_settled: true })
+        Ok(Shown { label, era, loose, slots, damaged, foreign, is_settled: true, announced: None })
     }
 
     pub fn has(&self, mark: Mark) -> bool {
@@ -156,7 +162,8 @@ impl Survey {
         for entry in
             entries.iter().rev().take_while(|it| known.as_ref().is_none_or(|known| it.position() > known.position()))
         {
-            let holders = self.mirrors.iter().filter(|(_, shown)| shown.has(entry.mark)).map(|(&number, _)| number);
+            let holds = |shown: &Shown| shown.has(entry.mark) && shown.announced >= Some(entry.position());
+            let holders = self.mirrors.iter().filter(|(_, shown)| holds(shown)).map(|(&number, _)| number);
             if let Ok(chain) = self.sources.trace(entry.mark, known.as_slice(), &entries).await
                 && chain.tip.needs.is_met_by(holders.collect())
             {

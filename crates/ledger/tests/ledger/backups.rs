@@ -217,3 +217,17 @@ async fn an_init_over_a_fork_that_was_cut_short_keeps_neither_the_live_id_nor_a_
         assert!(trial.archive.names("bodies/").is_empty() && trial.archive.names("packs/").is_empty());
     }
 }
+
+/// The mirrors' writes have landed and not returned, and the archive has forgotten the entry.
+#[tokio::test(start_paused = true)]
+async fn no_command_takes_an_entry_for_confirmed_that_a_fresh_view_would_miss() {
+    let ((rig, _term), twin) = (Rig::led(3).await, Rig::stopped(3, 4));
+    rig.whole().await;
+    twin.put_back(&rig.snapshots());
+    twin.start_all();
+    let _next = twin.lead(1).await;
+    let after = twin.snapshots();
+    rig.mirrors().zip(&after[1..]).for_each(|(disk, objects)| disk.objects.replace(objects.clone()));
+    let end = admin::status(&rig.copies()).await.unwrap().view.unwrap().position();
+    assert!(rig.ledger(0).fresh().await.map_or(true, |view| view.position() >= end));
+}

@@ -12,8 +12,8 @@ use crate::runner::play;
 use crate::stage::{PACK_ENTRIES, QUEUE, Stage, moment, rest, store_of};
 use crate::stored::{self, LABEL, LOG, Objects, PACKS};
 
-pub const SEEDS: [u64; 17] =
-    [4, 29, 30, 102, 112, 137, 167, 477, 529, 4595, 10594, 21968, 22403, 31173, 105793, 315787, 410436];
+pub const SEEDS: [u64; 18] =
+    [4, 29, 30, 102, 112, 137, 167, 477, 529, 4595, 10594, 21968, 22403, 31173, 105793, 315787, 410436, 507208];
 
 impl Stage {
     /// Ends the leader's era with a proof that no pack will hold, and has several packs of the next era follow.
