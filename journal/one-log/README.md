@@ -41,13 +41,14 @@ Deleting a fork's loser would free its slot for another late write. So a repair 
 ## The models
 
 Each folder of [models/](models/) has no dependencies, and its `results/` has the output. In `chosen`, run `cargo run --release -- PART` with
-`exhaust`, `simulate`, `mutants`, `carrying` or `boundary`. **Change a modelled rule only after the model has passed the change.**
+`exhaust`, `simulate`, `mutants`, `carrying`, `finishing` or `boundary`. **Change a modelled rule only after the model has passed the change.**
 
 | Part of `chosen` | Size | Result |
 |---|---|---|
 | Exhaustive | 19 complete searches, 32 million states | No violation |
 | Seeded | 770,000 runs, with three writers | No violation |
 | Mutants | 35, each without one rule | All caught: 33 by a loss or a wrong answer, two by a needless halt |
+| A bidder finishes another's `Term` or `Gap` | 8 complete searches, 4 million states, and 285,000 runs | No violation. A mutant that went straight to the mirrors was not caught in the one search that tried it |
 | Carried uploads | 4 million states, and 50,000 runs | No violation |
 
 Two mutants shaped the rules. If mirrors are written beside the boundary's read, resumed mirrors take an entry from a freed slot. If `Found` takes
@@ -69,7 +70,7 @@ None of these changes a modelled rule.
 | An entry holds no id of the ledger | Each does | A damaged label can then be mended from the copy alone. And a leader whose archive is swapped writes one entry before it sees the label: the other ledger takes that for a loser, and not for damage |
 | Copying moves the losers to `set-aside/` | Only what is replaced goes there, and no body does | A loser beyond its era's end harms nothing. A body must not outlive its batch |
 | A backup ends at an attested entry | It names that entry in `backup-end` | The entry that attests it may itself be unconfirmed, and so is not copied. Without the name a restore would drop the backup's last change |
-| A restore keeps the longest whole chain | It drops a last entry that nothing attests and that most mirrors lack, and skips that entry's ids | Such an entry may be a fork's loser, whose id a client knows as another batch's |
+| A restore keeps the longest whole chain | It drops a last entry that nothing attests and that most mirrors lack, and skips that entry's ids | Such an entry may be a fork's loser, whose id a client knows as another batch's. One that tells clients nothing is kept, unless a confirmed entry has its slot |
 | `--waiting` is needed if a `Cancel` may be unreadable | It is needed whenever a batch waits | No copy can show that the lost entries held no `Cancel` |
 | A backup ends at an attested entry | Or at one that most mirrors hold, and so does `init --new-archive` | That is what confirmed means. A new archive otherwise lacked a killed cluster's last batch, while `status` succeeded. A cluster that was killed within 100 ms of a `Publish` could otherwise not be backed up: the attested state still waited for a body that was gone |
 | A restore keeps, or brings back, idempotency keys | A key is free while its id shows as lost | Its client is told to send the batch again, and got 202 with the lost id |

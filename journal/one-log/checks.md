@@ -57,9 +57,6 @@ The first two builds were working copies. Every run went past 512 entries. The j
 | 16 | Misleading | A killed `fork` could not be run again. The largest `--last-id` printed a next id of 0 | The fork is fixed, `fd39b4b3`. The id is refused, which was read and not run |
 | 17 | Docs | Nothing is published on a disk with no byte free. A data folder that is deleted whole must be made again | The docs were changed |
 
-Two more come only from reading. `ledger status` trusts a pack's name, so it succeeds while a copy's pack is damaged; only `status --from` reads it.
-And a plain `init` over a killed `fork` may take the live ledger's id.
-
 ## What held under aimed faults
 
 - A restore from an early backup, then a late backup across several packs, then mirrors from before the restore, then a second restore:
@@ -88,7 +85,7 @@ And a plain `init` over a killed `fork` may take the live ledger's id.
 A script compared the names of all tests with those of `7d0ced82`, and with the rows of `tests-*.md`. Every new test that a row names exists. Outside the
 old `ledger` and `guard`, one test is gone with no row, and it was only renamed: `a_rejection_of_one_copy_is_not_final`. Sixteen tests kept their names
 and have fewer assertions. Fifteen pairs were opened, nine of them from those sixteen. The 659 tests of `ledger` and `guard` have rows mostly by file, and
-only the names in eleven of those files were compared. The guard's were not.
+only the names in eleven of those files were compared. The guard's were read only in the second check.
 
 These old faults had neither a test nor a mechanism that is gone:
 
@@ -107,3 +104,49 @@ These got weaker, and their rows did not say how:
 | `a_returning_mirror_keeps_the_last_copy_of_old_outcomes` | It has three batches, and so makes no pack |
 | `saved_batches_outlast_a_disk_that_another_program_fills_and_the_status_says_what_frees_them` | It looks for "full", and no longer for the advice |
 | `with_the_ledgers_disk_full_the_status_does_not_say_that_batches_are_admitted` | It fills only into the reserve, and lets `admitting` be stale for a while |
+
+## The second check
+
+Another model that wrote none of the ledger did the same again, and mended what it found. The machine's load was between 30 and 150.
+
+RUNS
+
+A *power cut* shuts down an ext4 image under each frozen node, so that all that was not synced is lost. After a cut of all, one group was mostly emptied too. *Bits* flips one bit in a third of every copy's objects at once, and twenty in each cache.
+*Ruin* zeroes a page of a third of one group's files, or cuts them short. A *cut* drops or resets the links between two sides or some single links, or drops only 30% of their packets, or only the large ones.
+Each run had three queues of small batches, and a *large* run had a fourth with bodies of 12 MB, and cancels in place of workers. The judge was the same kind as before, and verified no proof.
+
+The random faults again found no wrong answer. Each of these was reproduced before its fix, and has a test:
+
+| | Harm | What happened | Found by |
+|---|---|---|---|
+| 18 | Loss | An archive forgot a confirmed batch, and took two bidders' `Term`s in its place. A restore kept that longer chain, and the batch showed as lost though every mirror had it | Seed 410436 |
+| 19 | Loss | `ledger status` said that a lone coordinator's disk could be spared while the archive had a damaged pack. It now reads every object, in 9 s for five million batches, and `ledger mend` cures what it finds | A lead |
+| 20 | An id twice | After a mistaken `init`, a coordinator gave id 1 beside an earlier `ledger.redb` that had no mark | A lead |
+| 21 | The archive is erased | All members started before their disks were mounted. The status advised to mount them, and each disk was erased as its member restarted | The guard's old tests |
+| 22 | The archive is erased | A plain `init` deleted the packs of an archive that had lost its label and its loose entries | Reading |
+| 23 | A copy less | A copy's index counted for its entries while that pack was not due, though the entries were damaged | A lead |
+| 24 | Stuck | An archive whose label and entries were all damaged was told to run `init --new-archive`, which refused the damaged label | Reading |
+| 25 | Stuck | An object that was damaged on every member kept the status failing: until the scrub came by, if it had one bad bit, and for ever if it had been set aside. `ledger mend` now writes both again | The runs. Which objects they met is not known |
+| 26 | Bad advice | With mirrors that had only a label, `init --new-archive` advised itself | A lead |
+| 27 | A secret stays | A plain `init` over a killed `fork` kept the bodies that the fork had copied. It did not take the live ledger's id, at any write of the fork | A lead |
+| 28 | Two terms in one | Two bids of one process wrote the same `Term`, and both won. A coordinator makes only one at a time | A lead |
+| 29 | Slow mending | While the packs could not be listed, the scrub read no body either. It had also lost its three tries of a pack | The review below |
+
+What held:
+
+- Every file of every mirror zeroed, and the newest four slots of either group cut to nothing.
+- `tutti bench` on SeaweedFS 4.18, with one, three and five coordinators and killed workers. `tutti demo` takes no archive.
+- An archive of `7d0ced82` on that server, with pruned outcomes, imported with and without its coordinator's disk.
+
+A file in the place of a copy's folder stops the ledger with 503, and is not mended.
+
+### The changes that had no second reader
+
+| Change | As strict as before? |
+|---|---|
+| The scrub begins its next pass after a failure | No: finding 29 |
+| Streaming's cost is judged over eight seeds, and not two | Yes. The bounds are the same, on a better estimate. The two seeds alone had failed, so a rise of 1% in CPU time is not ruled out |
+| The repeat of a lost batch gets a new id | Yes. Exactly two stored exchanges are left out, and each has an assertion of its own |
+| `archive-damaged` spares one member's snapshot and its journal's head | A little less: no trial now damages those on every member. That needs `init --new-archive`, as the docs say, and `archive-empty` has that cure |
+| The liar in `bytes_sent` is `stuck`, and not `stale` | Yes for tracing a wrong sum. The stale liar's case is an expected failure now. The harness and `hiding` still draw stale liars, and so can meet that bug by chance |
+| A cancelled batch waits again after a restore, and its `stats` may differ | Yes, but for just that. The trial now forces the case, and the checker's own tests refuse each wider excuse |

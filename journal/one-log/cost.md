@@ -1,7 +1,7 @@
 # What the one log costs
 
 2027-01-10. **Saves, reads of outcomes and takeovers are quicker than with the replaced ledger, and an aged ledger starts in half a second.** Three things are
-worse than hoped: a fresh check on a bucket takes two round trips where it took one, a cache takes minutes to build, and the source misses its aim by 45%.
+worse than hoped: a fresh check on a bucket takes two round trips where it took one, a cache takes a minute to build, and the source misses its aim by 45%.
 
 [The figures](../../bench/results/figures.md#the-ledger) have every turn, and the method. They are of the ledger as it first ran whole, before the last
 fixes to its copying and its commands. Nothing was tuned for them.
@@ -51,19 +51,31 @@ An id that was not given out, the end of a list and a leader's refusal each took
 slot, since a pack frees its slots after its index is there. Reading both at once could take a freed slot for the log's end. So the round trip stays.
 The commoner read, of a published outcome, went from two round trips to none.
 
-## The cache is slow to build, and large
+## The cache
 
-A coordinator with an empty disk neither bids nor looks up a key until it has its cache. With five million batches that took 246 s, and 2.6 GiB in a sparse file of 4 GiB,
-which is about 570 bytes for each batch. A standby's new disk stops no saves meanwhile. A lone coordinator's does, and so does the loss of every coordinator's disk.
+A coordinator with an empty disk neither bids nor looks up a key until it has its cache. A standby's new disk stops no saves meanwhile. A lone coordinator's does, and so does the loss of every coordinator's disk.
 
-The build was not profiled. By the code, each of the 15 million rows costs a search and two inserts, since the row before it must name it. And each transaction of 200,000 rows
-scatters its idempotency keys over pages that it must copy whole. None of these was tried:
+The first cache had a row for each id and each key, with its entry's hash. With five million batches it took 246 s on a quiet machine. Each of its 15 million rows cost a search and two inserts, since the row before it
+must name it, and each of 75 transactions scattered its keys over pages that it had to copy whole.
 
-| Option | What it should gain | Its price |
-|---|---|---|
-| Link the new rows that fall into one gap among themselves | One insert for each id, in place of a search and two | A few lines. The keys, which are random, gain nothing |
-| Sort all rows in runs on disk, and insert them in order | Each page is written once | A second way to fill the cache |
-| One row for each run of a queue's ids in a pack | Nearly two thirds of the rows go | A look-up must then read the pack's index |
+| Option | Verdict |
+|---|---|
+| Link the new rows that fall into one gap among themselves | Not tried. The keys, which are random, gain nothing |
+| Sort all rows in runs on disk, and insert them in order | Not tried. It is a second way to fill the cache, and still writes 15 million rows |
+| One row for each run of a queue's ids in a pack | Not tried. Runs overlap once a lost id is found, and with many queues they are one id long |
+| No database, but 8 bytes of memory for each key | Not tried. Memory would grow for ever, and a start would still need a file |
+| **Many subjects in a row, with positions in place of hashes** | Chosen. There are 144,000 rows and six transactions. A look-up that finds something reads that pack's index too. The indexes are read 64 at a time, which only a bucket should notice |
+
+These runs are of a lone coordinator with an empty disk, and with the archive in memory. Its CPU time includes the copying of packs to its mirror, which runs meanwhile. The machine was busy, so compare the CPU times.
+
+| | `opt-level` | Load | First save | CPU time | Cache | Peak memory | An old outcome |
+|---|---|---|---|---|---|---|---|
+| A row for each subject | 1 | 122 | 337 s | 298 s | 2,711 MiB | 120 MiB | 5.8 ms |
+| Many subjects in a row | 1 | 73 | 89 s | 74 s | 472 MiB | 144 MiB | 5.2 ms |
+| The same, with no allocation for each subject, and each queue's name hashed once | 3 | 82; 172 | 80; 88 s | 52; 52 s | 472 MiB | 156 MiB | 5.2; 10 ms |
+
+The last row changes two things at once. The guess was 12 s, and it was wrong: redb is now under 2% of the profile, but the rest is flat. A quarter is the allocator, since each decoded subject owns its queue's name, and a tenth is
+hashing small inputs. One task does all of the build, so the next step is to decode the indexes on several threads.
 
 ## The size
 

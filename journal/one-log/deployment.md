@@ -29,6 +29,11 @@ The chart cannot run that, since a hook would need `kubectl` and the right to de
 deleting those claims restarts no pod. The new members' claims have another name. That leaves the earlier disks untouched, and frees the number of members. `site.yml` refuses a machine that has the earlier
 program, or earlier data and no mirror.
 
+## What has run
+
+All eight stories of the chart pass on Kubernetes 1.34, with six workers in `rollout`, and with the upgrades from `7d0ced82`. Only the test had to change: it knew a worker by its pod's name, which is now only the label.
+The playbooks wait with `ledger status --quick`, since they ask every 2 s.
+
 ## Not solved
 
 - Kubernetes ignores zones when it shrinks the fleet. A cure needs a scaler that may annotate pods.

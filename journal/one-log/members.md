@@ -50,6 +50,7 @@ has an id, so a create that the client repeats across an election still learns t
 | A leader whose lease lapses hands over to a random member | With two slow members of five, a call waited 1,031 ms | It falls silent, and the fastest wins |
 | It is silent only while its lease is lapsed | At 45 ms each way, a late answer woke it again and again: 3,697 ms | It stays silent for up to 1 s: 558 ms |
 | A new catalogue begins at term 0 | After all disks were emptied, one older disk had the best log, and won a cold start | Its terms begin at the time in milliseconds |
+| Any disk from before that is only an old disk | Members that had all started before their disks were mounted erased each disk as it came back | A disk with a label waits while the others' catalogue is empty |
 | Number a blob in the journal's term | A deposed leader numbered one in its successor's term, above that term's floor, and it was never swept. 11 of 7,500 storms ended untidy; the one that I traced had this cause | Only a term that the member has led |
 | Disown a forgotten campaign's votes in answers to votes | They come in answers to heartbeats and snapshots too. openraft then panics in the leader: 1 of 17,000 storms | They are disowned in every answer |
 | Tokio's own watch channel | It wakes receivers in an order that only an unstable flag can seed | `runtime.rs` wraps it, and a test shows that seeds replay |

@@ -28,6 +28,10 @@ A delete is not synced. A body has up to a thousand chunks, and their syncs woul
 
 SeaweedFS 4.18 lets rival creates of one name through one at a time. With `curl` on a loaded machine, two rivals took 2.0 s and four took 7.8 s, against 5 ms for one. Its first conditional write after a start took 13 s. So nothing on a takeover's path may wait for a race.
 
+The losers of its lock try again together, after pauses that grow by half, and one gets through each time. So eight rivals end after up to 2, 4.5, 8, 12, 18, 27 and 35 s.
+The last is beyond the S3 client's default limit of 30 s, which is the likely cause of the one timeout of the store's test; that run's log is gone. With a limit of 240 s the test passed 12 times of 12,
+in 35 to 65 s. A burst of 160 writes in the server's first second also got many 500s, whatever the volumes' size, and none came in a second burst.
+
 The crate takes its S3 client from the caller. The client's credentials and limits are the key store's, and that crate brings the prover with it.
 
 ## Remote calls

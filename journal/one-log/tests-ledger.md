@@ -57,3 +57,13 @@ The guard kept an etcd member with a doubtful disk from voting. All that parsed 
 | `hosts` | Partitions; full and hung disks | `outages::one_hung_disk…`, `…a_full_disk…`, and `crates/members` |
 | `slow` | A slow member leads | `crates/members` |
 | `snapshots` | A member is resumed from a snapshot | That is an archive that forgets: `forgetting::an_archive_that_is_put_back…`. `crates/members` tests the jump of the clocks |
+
+A second reader went through the names of all the guard's tests. Each fault that can still happen has a test above, except these:
+
+| Old tests | What was missing |
+|---|---|
+| `a_disk_that_is_mounted_late_is_read_again`, `empty_disks_make_no_ledger_until_one_is_ordered_and_restored` | The protection itself. Now `members_that_started_before_their_disks_were_mounted_erase_none_of_them`. No test mounts a disk under a running member |
+| `a_disk_that_holds_more_than_the_running_members_is_kept_and_can_be_gone_on_from`, and the rest of `copies` | A member keeps no earlier copy. If most members go back, the one that had more follows them, and the mirrors refill the archive |
+| `another_members_disk_is_named_and_not_started` | A member takes another member's disk for an old one, which is safe by the start check. No test does that |
+| `bits`, `mending` and `strays`, for a bit that flips in a member's memory | No test. Such an object fails its own hash, so the ledger takes it for damage in the archive |
+| `a_member_of_a_ledger_that_has_kept_three_years_joins_again_in_time` | No test. A member with an empty disk fetches every pack before it votes |
