@@ -24,10 +24,10 @@ So the condition is waived for five minutes from when the fleet last had them al
 
 A fleet that had the wanted workers, and does not grow, can fill its backlog before it refuses anything. `--backlog-max` bounds that, with 429.
 
-A new leader does not know whether the fleet had followed the number, and refuses the batches that would be late. To tell it would take a new field in the ledger, and so two releases.
-To assume so would begin the five minutes again at each change of leader.
+A new leader at first refused the batches that would be late, since it did not know whether the fleet had followed the number. The leader's heartbeats now say when the fleet last did.
+That time is up to a minute old, so a change of leader can shorten the five minutes, and never begins them again.
 
 ## Test
 
 `a_fleet_that_was_short_already_refuses_the_batches_that_would_be_late` and the two tests of `a_fleet_that_followed_the_number…`, in `scheduler/tests/admission/scaling.rs`.
-`a_new_leader_lets_a_growing_fleet_admit_late_batches` is expected to fail.
+`a_new_leader_lets_a_growing_fleet_admit_late_batches` is beside them.

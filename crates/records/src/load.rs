@@ -2,6 +2,8 @@
 //!
 //! The record is only a hint. It travels in heartbeats, and never enters the log.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use tutti_protocol::KeySetId;
 
@@ -12,6 +14,8 @@ use crate::queue::QueueName;
 pub struct LoadRecord {
     /// How many workers the leader asked for.
     pub workers_wanted: u32,
+    /// When the fleet last had all the workers that were asked for, counted from 1970, and that number.
+    pub followed: Option<(Duration, u32)>,
     /// The queues that it knew a batch of.
     pub queues: Vec<QueueLoad>,
 }

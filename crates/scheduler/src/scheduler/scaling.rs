@@ -53,6 +53,7 @@ impl Scheduler {
             queue.history.early_share = load.early_share;
         }
         self.scaling.wanted.follow(record.workers_wanted, Duration::ZERO, self.now);
+        self.scaling.followed = record.followed;
         self.scaling.record = Some(record);
         self.scaling.recorded_at = self.now;
     }
@@ -71,10 +72,12 @@ impl Scheduler {
         let Some(need) = self.workers_for_load().or_else(|| self.workers_without_measurement()) else { return };
         let cadences = self.queues.iter().map(|queue| queue.settings.cadence * WINDOW_CADENCES);
         let workers_wanted = self.scaling.wanted.follow(need, cadences.fold(WINDOW_MAX, Duration::min), self.now);
-        let has_changed = self.load().is_none_or(|record| record.workers_wanted != workers_wanted);
+        let numbers = |wanted, followed: Option<(Duration, u32)>| (wanted, followed.map(|(_, wanted)| wanted));
+        let recorded = self.load().map(|record| numbers(record.workers_wanted, record.followed));
+        let has_changed = recorded != Some(numbers(workers_wanted, self.scaling.followed));
         if has_changed || self.now >= self.scaling.recorded_at + RECORD_GAP_MIN {
             let queues = self.queues.iter().filter_map(|queue| self.load_of(queue)).collect();
-            self.scaling.record = Some(LoadRecord { workers_wanted, queues });
+            self.scaling.record = Some(LoadRecord { workers_wanted, followed: self.scaling.followed, queues });
             self.scaling.recorded_at = self.now;
         }
     }

@@ -131,14 +131,13 @@ fn a_fleet_that_followed_the_number_and_lost_half_its_workers_refuses_the_batche
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new leader gives a fleet no time to grow")]
 fn a_new_leader_lets_a_growing_fleet_admit_late_batches() {
     let mut rollup = two_workers_with_a_short_deadline(1);
     assert_eq!(rollup.send(2, SMALL) + rollup.send(1, FULL), 0);
     rollup.wait(4);
     rollup.replace_leader(2);
     rollup.wait(1);
-    assert!(rollup.send(5, FULL) == 0, "known issue: a new leader gives a fleet no time to grow");
+    assert_eq!(rollup.send(5, FULL), 0);
 }
 
 #[test]
