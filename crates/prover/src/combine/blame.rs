@@ -20,6 +20,13 @@ pub(super) fn culprits<C: Curve>(draft: &Draft<C>) -> Result<Vec<SliceId>, Verdi
     if tied.is_empty() { Ok(alone.concat()) } else { Err(Verdict::Untraced(tied.concat())) }
 }
 
+/// Whether the sum of (9) over just these slices holds. It cannot be checked if they share a sum with others.
+pub(super) fn hold_alone<C: Curve>(draft: &Draft<C>, slices: &[SliceId]) -> bool {
+    let mut groups = draft.replies.whole_groups();
+    groups.retain(|group| group.iter().any(|slice| slices.contains(slice)));
+    groups.iter().flatten().all(|slice| slices.contains(slice)) && holds(draft, &groups)
+}
+
 /// The culprits among `groups`, which are known to fail together.
 fn bisect<C: Curve>(draft: &Draft<C>, groups: &[Vec<SliceId>]) -> Vec<Vec<SliceId>> {
     if groups.len() == 1 {

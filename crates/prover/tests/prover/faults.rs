@@ -86,6 +86,19 @@ fn a_wrong_point_in_a_sum_is_traced_to_the_slices_that_sums_tie_it_to<C: Curve>(
     assert_eq!(cluster.combiner().combine(Round::Opening, &replies), Verdict::Untraced(vec![3, 4, 5, 6, 7]));
 }
 
+#[test]
+fn commitments_whose_errors_cancel_give_a_proof_and_do_not_hold_alone() {
+    let cluster = Cluster::<Bn254>::random(3, 8, false);
+    let (honest, mut combiner, r1) = (cluster.prove(), cluster.combiner(), Task::R1 as usize);
+    let mut replies = honest.replies.clone();
+    (replies[1][r1], replies[2][r1]) = (replies[2][r1].clone(), replies[1][r1].clone());
+    assert_eq!(combiner.combine(Round::Opening, &replies), honest.verdict);
+    assert_eq!([&[0][..], &[1], &[2], &[1, 2]].map(|slices| combiner.hold_alone(slices)), [true, false, false, true]);
+
+    assert_eq!(combiner.combine(Round::Opening, &in_groups::<Bn254>(&honest.replies)), honest.verdict);
+    assert_eq!([&[4][..], &[3, 4, 5]].map(|slices| combiner.hold_alone(slices)), [false, true]);
+}
+
 fn several_culprits_are_all_found<C: Curve>() {
     let cluster = Cluster::<C>::random(3, 8, true);
     let wrong = [(0, Task::Opening), (1, Task::A), (4, Task::R2), (7, Task::Z)];
