@@ -1585,6 +1585,20 @@ components:
         - what
         - worker
         type: object
+      - description: A zone's network is so slow that its workers are given no work, or else they are given work again.
+        properties:
+          is_left_out:
+            type: boolean
+          what:
+            const: slow_zone
+            type: string
+          zone:
+            type: string
+        required:
+        - what
+        - zone
+        - is_left_out
+        type: object
       properties:
         at_ms:
           description: When it happened.

@@ -524,5 +524,5 @@ The last three leads were all true:
 | Lead | Result |
 |---|---|
 | Once a queue's last proof is another circuit's, the settler settles none of the earlier payments, even with `--hold-after` | Fixed for `--hold-after`: `held_back_before_another_circuit`. Without that flag the settler still stops, since it may have been given the wrong queue |
-| A liar whose two errors cancel in the proof gets a sound worker quarantined, since `convict_author_of_wrong_sum` judges a sum by the replies in the proof | A known issue. About 150 batches did not show it, and an end-to-end test later did, once: the sound worker fell silent, and the liar redid every slice, each with the reply of the slice before. The cure would be to check a slice's own equation before its reply convicts anybody. That test's liar is now `stuck`, whose errors cannot cancel |
+| A liar whose two errors cancel in the proof gets a sound worker quarantined, since `convict_author_of_wrong_sum` judges a sum by the replies in the proof | [Fixed](bugs/errors-that-cancelled-convicted-a-sound-worker.md) |
 | `tutti payments rewind`, given a queue with no proof, goes to the genesis if the queue that proved its batches was removed | A known issue. The command looks for a proof of the state in each other queue, and no route lists the removed queues. The cure is such a route |

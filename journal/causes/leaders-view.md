@@ -27,6 +27,7 @@ Wrong answers:
 Who gets in, and what they can do:
 
 - [A worker that kept sending inventories stopped the queue, and was not named](../bugs/flapping-worker.md)
+- [A worker whose errors cancelled got a sound worker quarantined](../bugs/errors-that-cancelled-convicted-a-sound-worker.md)
 - [A sound worker was quarantined for a slice that it shared with a wrong sum](../bugs/sum-hid-an-author.md)
 - [A drain waited for another queue's folder of keys that hung](../bugs/drain-waited-for-unopened-keys.md)
 - [The leader asked a stand-in for a reply that it had](../bugs/reply-was-asked-for-twice.md)

@@ -82,6 +82,8 @@ pub enum Note {
     Quarantined { worker: Arc<str>, reason: String, seconds: u64 },
     /// A worker's connection has ended.
     Gone { worker: Arc<str> },
+    /// A zone's network is so slow that its workers are given no work, or else they are given work again.
+    SlowZone { zone: Arc<str>, is_left_out: bool },
 }
 
 impl Note {

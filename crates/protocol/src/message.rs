@@ -106,9 +106,9 @@ pub enum Order {
     Restart,
     /// An operator wants the worker to stop. It answers with [`Report::Draining`], and tells each later leader.
     Drain,
-    /// Whether several batches press for the fleet. A free core then starts a task of its own in place of helping a more
-    /// urgent one, which gets more done in all. A new connection begins with `false`.
-    Crowded(bool),
+    /// So many of the [batches](Order::Batches), the most urgent ones, have others pressing behind them. A free core starts a
+    /// task of its own in place of helping one of theirs, which gets more done in all. A new connection begins with 0.
+    Crowded(u32),
 }
 
 /// The tasks of one run that a worker is to deliver.

@@ -83,7 +83,7 @@ fn from_a_coordinator() {
         (Down::Order(Order::Expect(Some(JobId(7)))), "00090107"),
         (Down::Order(Order::Restart), "000a"),
         (Down::Order(Order::Drain), "000b"),
-        (Down::Order(Order::Crowded(true)), "000c01"),
+        (Down::Order(Order::Crowded(1)), "000c01"),
         (Down::Leads(Some(4)), "010104"),
         (Down::Ledger(ledger), "020102"),
     ]);

@@ -145,6 +145,14 @@ impl Assignments {
         }
     }
 
+    /// A slice has been given out, so a worker that follows an earlier leader's order for it is told what is wanted now.
+    pub fn replace_old_order(&mut self, worker: WorkerId, id: RunId) {
+        if let Some(run) = self.find(worker, id).filter(|run| run.has_old_order) {
+            run.is_changed = true;
+            self.changed.insert(worker);
+        }
+    }
+
     /// Sends a worker the inputs of its runs of a batch again: now if a run is wanted, or else with its next order.
     pub fn resend_inputs(&mut self, worker: WorkerId, job: JobId) {
         for run in share_mut(&mut self.shares, worker, job).into_iter().flat_map(|share| share.runs.values_mut()) {

@@ -104,7 +104,16 @@ impl Costs {
 
     /// The cost of all the work on a batch of so many slices.
     pub fn batch(&self, slices: usize) -> f32 {
-        let tasks = self.workload.tasks.with_needs(self.workload.tasks.replies());
+        self.of_first_slices(slices, self.workload.tasks.with_needs(self.workload.tasks.replies()))
+    }
+
+    /// The part of that which needs a challenge.
+    pub fn after_seal(&self, slices: usize) -> f32 {
+        let table = &self.workload.tasks;
+        self.of_first_slices(slices, table.with_needs(table.replies()) - table.possible_with(0))
+    }
+
+    fn of_first_slices(&self, slices: usize, tasks: TaskSet) -> f32 {
         tasks.iter().map(|task| self.by_task[task.index()] * self.slices_by_task[task.index()][slices]).sum()
     }
 
@@ -222,7 +231,7 @@ mod tests {
             for pace in &mut paces {
                 let (cost, seconds) = (cost_of_witness(&costs), rng.random_range(0.65..1.35));
                 costs.learn(0, TaskId::WITNESS, seconds / (cost * pace.recent), tuning.cost_learning_rate);
-                *pace = pace.after(cost, seconds, &tuning);
+                *pace = pace.after(cost, seconds, 1, &tuning);
             }
         }
         let cost = cost_of_witness(&costs);

@@ -43,6 +43,8 @@ pub enum Event {
     Withdrawn { job: JobId },
     /// Answers [`Action::Combine`].
     Combined { job: JobId, attempt: u32, verdict: Verdict },
+    /// Comes before an [`Event::Combined`] with a proof, if these lists of its evidence do not hold by themselves.
+    UnsoundEvidence { job: JobId, attempt: u32, evidence: Vec<Vec<SliceId>> },
     /// Answers [`Action::Check`], with the reason if the batch is invalid. No worker's word fails a batch.
     Checked { job: JobId, slice: Option<SliceId>, result: Result<(), String> },
     /// In the check of a slice, the circuit's code has crashed or passed a limit, as it does not on a control. The check
@@ -79,8 +81,15 @@ pub enum Action {
     /// Drop all that is known of this batch. It has been published or withdrawn.
     Forget { job: JobId },
     /// Combine the replies up to `round`. After a wrong reply, earlier rounds come again. A batch with a named id may not
-    /// be saved yet.
-    Combine { job: JobId, id: u64, attempt: u32, round: usize, replies: Vec<Arc<SliceReplies>> },
+    /// be saved yet. If that gives a proof, check each list of slices in the `evidence` by itself.
+    Combine {
+        job: JobId,
+        id: u64,
+        attempt: u32,
+        round: usize,
+        replies: Vec<Arc<SliceReplies>>,
+        evidence: Vec<Vec<SliceId>>,
+    },
     /// Let the combiner start on these replies, so that less is left when their round ends. This may be ignored.
     CombineAhead { job: JobId, id: u64, replies: Vec<EarlyReply> },
     /// On the coordinator itself, build one slice's witness and check its gates; with `None`, every slice's, and the

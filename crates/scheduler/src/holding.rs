@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use tutti_protocol::Grouping;
+use tutti_protocol::{Grouping, TaskSet};
 
 /// A worker that ends tasks more often than this holds reports this long.
 const QUICK_HOLD: Duration = Duration::from_millis(4);
@@ -16,10 +16,17 @@ const CORES_MIN: u32 = 4;
 /// A worker of few cores reports promptly on this many last runs of a round, or more of its work would be done twice.
 const PROMPT_RUNS_MIN: u32 = 8;
 
-/// The hold of a worker that replies for groups, while the round waits for `awaited_runs` of its runs. It saves bytes,
+/// Reports are prompt for a round's last this many replies of each core. With fewer, stale news makes slices move for nothing.
+const PROMPT_REPLIES_PER_CORE: usize = 5;
+
+/// The hold of a worker that replies for groups, while the round waits for these replies of each of its runs. It saves bytes,
 /// since TLS adds more to a packet than a report with no reply takes. Balancing needs prompt news of the last runs.
-pub(crate) fn long_hold(grouping: Grouping, awaited_runs: usize, cores: u32) -> Duration {
-    let is_far_from_end = grouping.is_open || awaited_runs > cores.max(PROMPT_RUNS_MIN) as usize;
+pub(crate) fn long_hold(grouping: Grouping, awaited: impl Iterator<Item = TaskSet>, cores: u32) -> Duration {
+    let count = |(runs, replies), tasks: TaskSet| (runs + u32::from(!tasks.is_empty()), replies + tasks.iter().count());
+    let is_far_from_end = grouping.is_open || {
+        let (runs, replies) = awaited.fold((0, 0), count);
+        runs > cores.max(PROMPT_RUNS_MIN) && replies > cores as usize * PROMPT_REPLIES_PER_CORE
+    };
     if is_far_from_end { Duration::from_micros(grouping.hold_us.into()) } else { Duration::ZERO }
 }
 

@@ -19,8 +19,8 @@ pub(crate) struct NextTask {
 
 impl NextTask {
     /// Runs of equal rank are served one after the other, which leaves the last ones cheap to steal. But those then end on
-    /// cores that help at a loss. So a crowded fleet, which steals little, takes all the runs through a round task by task.
-    /// It does not in the first round, where stealing a slice that nobody has begun repeats nothing.
+    /// cores that help at a loss. So the runs of a crowded batch, which are seldom stolen, all go through a round task by task.
+    /// They do not in the first round, where stealing a slice that nobody has begun repeats nothing.
     pub fn rank(self, is_crowded: bool) -> (bool, Option<TaskId>) {
         (!self.is_due, (is_crowded && self.is_due && !self.is_of_first_round).then_some(self.task))
     }

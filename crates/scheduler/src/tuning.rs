@@ -25,6 +25,10 @@ pub struct Tuning {
     pub tick_gap_tasks: f32,
     /// A task that is a second overdue is expected to take this many seconds more.
     pub overdue_growth: f32,
+    /// A worker that would end the whole proof later than the mean by this share gives up whole slices, even to busy workers.
+    pub level_margin: f32,
+    /// Once the queues' cadences take this share of the cores, even the next batch's early work counts as pressing.
+    pub crowded_load: f32,
 
     /// A worker with more slices of a batch than this replies for groups of them. With fewer, it sends few bytes anyway.
     pub ungrouped_slices_max: usize,
@@ -100,6 +104,8 @@ impl Default for Tuning {
             input_bytes_per_second: 100e6,
             tick_gap_tasks: 0.25,
             overdue_growth: 3.0,
+            level_margin: 0.08,
+            crowded_load: 1.05,
 
             ungrouped_slices_max: 16,
             group_slices_max: 16,

@@ -89,11 +89,11 @@ fn in_a_crowded_fleet_an_urgent_task_keeps_only_one_core_until_the_next_connecti
     let witness = agenda.next_work().unwrap();
     finish(&mut agenda, witness);
     let _urgent = agenda.next_work().unwrap();
-    obey(&mut agenda, [Order::Crowded(true)]);
+    obey(&mut agenda, [Order::Crowded(2)]);
     agenda.send_inventory(&mut Vec::new());
     obey(&mut agenda, (0..8).map(|slice| assign(2, slice)));
     assert!(!agenda.has_work());
-    obey(&mut agenda, [Order::Crowded(true)]);
+    obey(&mut agenda, [Order::Crowded(2)]);
     assert_eq!(std::iter::from_fn(|| agenda.next_work()).count(), 7);
 }
 

@@ -1,14 +1,12 @@
 //! The tables of the command `fleet`.
 
-use std::cmp::Reverse;
 use std::time::Duration;
 
 use clap::ValueEnum;
 use rayon::prelude::*;
-use tutti_simulator::slots::{self, Slots};
 use tutti_simulator::studies::quantile;
 use tutti_simulator::target::{Fleet, GIGABIT};
-use tutti_simulator::{Downloads, SlowPath, Violation, run};
+use tutti_simulator::{Downloads, SlowPath, Violation};
 
 const SLOT: Duration = Duration::from_secs(12);
 
@@ -93,59 +91,6 @@ fn join(fleet: Fleet, seeds: u64) -> Result<(), Violation> {
     Ok(())
 }
 
-/// What goes wrong while sixteen rollups are served.
-#[derive(Clone, Copy, ValueEnum)]
-pub enum Faults {
-    None,
-    /// Churn, stragglers and the leader's death.
-    Small,
-    /// Those, and the leader's zone is slow and then lost, at the peak.
-    Every,
-}
-
-pub fn slots(load: Slots, faults: Faults, seeds: u64, slowest: usize, is_traced: bool) -> Result<(), Violation> {
-    let runs = each(seeds, |seed, _| {
-        let mut scenario = match faults {
-            Faults::None => load.calm(seed),
-            Faults::Small => load.with_small_faults(seed),
-            Faults::Every => load.with_every_fault(seed),
-        };
-        scenario.is_traced = is_traced;
-        Ok((run(&scenario)?, scenario))
-    })?;
-    println!("Queue | batches | p50 from the seal | p99 | worst | refusals");
-    for queue in 0..runs[0].1.queues.len() {
-        let row = figures(&runs, |(record, scenario)| {
-            let wait = |share| quantile(slots::waits(scenario, record, queue), share);
-            let batches = scenario.batches.iter().zip(&record.batches).filter(|(batch, _)| batch.queue == queue);
-            [wait(0.5), wait(0.99), wait(1.0), batches.map(|(_, it)| it.hints.len() as f64).sum()]
-        });
-        println!("{queue} | {} | {row}", slots::waits(&runs[0].1, &runs[0].0, queue).len());
-    }
-    println!(
-        "The slowest: seed | batch | queue | slices | sealed at | wait | core-seconds | work over the least | refusals"
-    );
-    for (record, scenario) in &runs {
-        let fill_time = |index: usize| scenario.batches[index].filling.unwrap_or_default().time;
-        let mut indices = Vec::from_iter(0..record.batches.len());
-        indices.sort_by_key(|&index| Reverse(record.batches[index].wait - fill_time(index)));
-        indices.truncate(slowest);
-        indices.sort_unstable();
-        for index in indices {
-            let (batch, it) = (&scenario.batches[index], &record.batches[index]);
-            let keys = &scenario.keys[it.keys];
-            let (seed, queue, slices) = (scenario.seed, batch.queue, batch.size.unwrap_or(keys.workload.slices()));
-            let (sealed_at, wait) = (it.submitted_at + fill_time(index), it.wait - fill_time(index));
-            let work = it.work / keys.batch_msms() * f64::from(keys.workload.slices()) / f64::from(slices);
-            let (busy, refusals) = (it.busy.as_secs(), it.hints.len());
-            println!(
-                "{seed} | {index} | {queue} | {slices} | {sealed_at:.1?} | {wait:.1?} | {busy} | {work:.2} | {refusals}"
-            );
-        }
-    }
-    Ok(())
-}
-
 fn path(delay_ms: u64, loss_percent: f64, megabits: f64) -> SlowPath {
     let bytes_per_second = megabits * GIGABIT / 1e3;
     SlowPath { delay: Duration::from_millis(delay_ms), loss: loss_percent / 100.0, bytes_per_second }
@@ -156,7 +101,8 @@ fn each<T: Send>(seeds: u64, measure: impl Fn(u64, f64) -> Result<T, Violation> 
     (0..seeds).into_par_iter().map(|seed| measure(seed, (seed as f64 + 0.5) / seeds as f64)).collect()
 }
 
-fn figures<T, const N: usize>(runs: &[T], of_run: impl Fn(&T) -> [f64; N]) -> String {
+/// Each figure's mean and its worst.
+pub fn figures<T, const N: usize>(runs: &[T], of_run: impl Fn(&T) -> [f64; N]) -> String {
     let column = |index: usize| {
         let values = || runs.iter().map(|run| of_run(run)[index]);
         format!("{:.2} / {:.2}", values().sum::<f64>() / runs.len() as f64, quantile(values(), 1.0))

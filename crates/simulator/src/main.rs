@@ -1,6 +1,7 @@
 //! The simulator's command line: `cargo run --release -p tutti-simulator -- --help`.
 
 mod fleet_tables;
+mod slot_tables;
 
 use std::process::ExitCode;
 use std::time::Duration;
@@ -10,7 +11,7 @@ use rayon::prelude::*;
 use tutti_scheduler::Tuning;
 use tutti_simulator::churn::{Cost, Fleet, NOTICE};
 use tutti_simulator::loads::{Figures, Load};
-use tutti_simulator::slots::Slots;
+use tutti_simulator::slots::{Circuit, Faults, Slots};
 use tutti_simulator::studies::{Setup, Trial, Trouble, quantile};
 use tutti_simulator::{Departure, Keys, Kind, Machines, Scenario, Violation, run, target};
 
@@ -78,20 +79,33 @@ enum Command {
     /// Measures each queue's wait from the seal, when that fleet serves sixteen rollups.
     Slots {
         #[arg(long, value_enum, default_value = "every")]
-        faults: fleet_tables::Faults,
-        /// The load is scaled to fit.
-        #[arg(long, default_value_t = 128, value_parser = clap::value_parser!(u32).range(24..))]
+        faults: Faults,
+        #[arg(long, value_enum, default_value = "rollup")]
+        circuit: Circuit,
+        #[arg(long, default_value_t = 72, value_parser = clap::value_parser!(u32).range(12..))]
         workers: u32,
-        /// What one core would take for a batch of 49,152 payments.
-        #[arg(long, default_value_t = 6900, value_parser = clap::value_parser!(u32).range(1..))]
-        core_seconds: u32,
+        /// How many of the rollups there are, the largest first.
+        #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u8).range(1..=16))]
+        rollups: u8,
+        /// The share of the payments that each rollup has.
+        #[arg(long, default_value_t = 1.0)]
+        load: f64,
+        /// How many times as long as the real fleet's the cores take.
+        #[arg(long, default_value_t = 1.0)]
+        slowness: f64,
+        /// The share of the machines that are spot machines.
+        #[arg(long, default_value_t = 0.5)]
+        spot_share: f64,
         /// The slots before all batches are full.
-        #[arg(long, default_value_t = 142)]
+        #[arg(long, default_value_t = 2)]
         before_peak: u32,
+        /// The first seed.
+        #[arg(long, default_value_t = 0)]
+        from: u64,
         #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
         seeds: u64,
         /// How many of each seed's slowest batches to list.
-        #[arg(long, default_value_t = 10)]
+        #[arg(long, default_value_t = 0)]
         slowest: usize,
         /// Prints each step.
         // Shows where a wait went. Off, since the output is long. Turn it on to explain a slow batch:
@@ -212,9 +226,29 @@ fn main() -> ExitCode {
                 seeds,
             )
         }
-        Command::Slots { faults, workers, core_seconds, before_peak, seeds, slowest, trace } => {
-            let fleet = target::Fleet::of(workers).with_batch_cost(core_seconds.into());
-            fleet_tables::slots(Slots { fleet, before_peak }, faults, seeds, slowest, trace)
+        Command::Slots {
+            faults,
+            circuit,
+            workers,
+            rollups,
+            load,
+            slowness,
+            spot_share,
+            before_peak,
+            from,
+            seeds,
+            slowest,
+            trace,
+        } => {
+            let slots = Slots {
+                rollups: rollups.into(),
+                load,
+                slowness,
+                spot_share,
+                before_peak,
+                ..Slots::new(circuit, workers)
+            };
+            slot_tables::print(slots, faults, from..from + seeds, slowest, trace)
         }
         Command::Groups { workers, slices_each, seeds, uneven } => groups(workers, slices_each, seeds, uneven),
         Command::Leaving { workers, slices, seeds } => leaving(workers, slices, seeds),

@@ -22,6 +22,8 @@ pub const PRODUCT: TaskId = TaskId(4);
 pub const VALUES: TaskId = TaskId(15);
 /// The tasks that have nothing to do in a slice with no fifth power.
 pub const FIFTH_POWERS: [TaskId; 3] = [TaskId(6), TaskId(7), TaskId(8)];
+const QUOTIENT_LOW: TaskId = TaskId(11);
+const OPENING: TaskId = TaskId(16);
 
 /// An input is a word, a byte for its [`Input`], and padding.
 const INPUT_HEAD_BYTES: usize = 9;
@@ -34,7 +36,7 @@ pub fn tasks(plain: bool) -> TaskTable {
 
 pub(crate) fn tasks_with_points_of(point_bytes: usize, plain: bool) -> TaskTable {
     let (witness, product) = (TaskId::WITNESS, PRODUCT);
-    let [high, wire_cosets, product_cosets, low] = [FIFTH_POWERS[0], TaskId(9), TaskId(10), TaskId(11)];
+    let [high, wire_cosets, product_cosets, low] = [FIFTH_POWERS[0], TaskId(9), TaskId(10), QUOTIENT_LOW];
     let step = |name, round, needs: &[TaskId], cost| {
         let needs = needs.iter().copied().collect();
         Task { name, round, challenges: round, needs, needs_key: false, cost, reply_bytes: 0 }
@@ -63,8 +65,18 @@ pub(crate) fn tasks_with_points_of(point_bytes: usize, plain: bool) -> TaskTable
         Task { cost: 1.15, ..msm("opening", 4, product) },
     ];
     let quotient = if plain { low.into() } else { TaskSet::from(high) | low };
-    let reuse = Reuse { task: TaskId(16), of: quotient, cost_without: 2.0 };
+    let reuse = Reuse { task: OPENING, of: quotient, cost_without: 2.0 };
     with_sums(TaskTable::new(vec!["wires", "product", "quotient", "values", "opening"], tasks).with_reuse(reuse))
+}
+
+/// The same on BLS12-381, with the costs that were measured there.
+pub(crate) fn measured_tasks() -> TaskTable {
+    const COSTS: [f32; 17] =
+        [0.2, 0.4, 0.4, 0.55, 0.11, 1.0, 0.9, 1.0, 1.0, 0.25, 0.14, 0.55, 1.0, 1.0, 1.0, 0.08, 1.12];
+    let table = tasks_with_points_of(48, false);
+    let tasks = table.tasks().iter().zip(COSTS).map(|(task, cost)| Task { cost, ..task.clone() }).collect();
+    let reuse = Reuse { task: OPENING, of: TaskSet::from(FIFTH_POWERS[0]) | QUOTIENT_LOW, cost_without: 1.05 };
+    with_sums(TaskTable::new(table.rounds().to_vec(), tasks).with_reuse(reuse))
 }
 
 /// Lets workers add up every commitment but the running product's.
@@ -225,9 +237,12 @@ impl Statement {
     /// Only an input's first few bytes matter, so all of them are windows on one buffer. The last slice comes first in
     /// it, so that no input depends on a later slice.
     pub fn inputs_of(&self, slices: Range<SliceId>) -> Vec<(SliceId, Bytes)> {
-        let heads =
-            (0..self.slices).rev().flat_map(|it| self.seed(it).to_le_bytes().into_iter().chain([self.input(it) as u8]));
-        let buffer: Bytes = heads.chain(std::iter::repeat_n(0, self.input_bytes)).collect();
+        let mut buffer = vec![0; INPUT_HEAD_BYTES * self.slices as usize + self.input_bytes];
+        for (slice, head) in (0..self.slices).rev().zip(buffer.chunks_mut(INPUT_HEAD_BYTES)) {
+            head[..8].copy_from_slice(&self.seed(slice).to_le_bytes());
+            head[8] = self.input(slice) as u8;
+        }
+        let buffer = Bytes::from(buffer);
         slices
             .map(|slice| {
                 (slice, buffer.slice(INPUT_HEAD_BYTES * (self.slices - 1 - slice) as usize..).slice(..self.input_bytes))

@@ -13,12 +13,10 @@ use tokio::time::{Instant, sleep, sleep_until};
 use tutti_store::{Endpoint, Fault, Store};
 
 use crate::disk::Disk;
-use crate::{Defect, Outage, Scenario};
+use crate::{Defect, Outage, Scenario, SlowPath};
 
 /// How long after its sender has had an error a call may land.
 pub const LATENESS_MAX: Duration = Duration::from_secs(3);
-/// The longest round trip to the archive, unless the scenario has its own.
-const ARCHIVE_ROUND_TRIP_MAX: Duration = Duration::from_millis(4);
 /// The share of the archive's calls that go wrong during [`Outage::Flaky`].
 const FLAKY_SHARE: f64 = 0.15;
 
@@ -44,6 +42,8 @@ pub struct End {
     pub life: u32,
     /// Until then it is frozen or cut off, and its calls and those to it wait.
     pub unreachable_until: Option<Instant>,
+    /// The way out of its zone, and until when.
+    pub slow_path: Option<(SlowPath, Instant)>,
 }
 
 /// What becomes of one call.
@@ -65,7 +65,9 @@ impl Paths {
         Paths {
             rng: ChaCha8Rng::seed_from_u64(seed),
             error_chance: scenario.network.store_errors,
-            archive_round_trip_max: scenario.archive.map_or(ARCHIVE_ROUND_TRIP_MAX, |archive| archive.round_trip_max),
+            archive_round_trip_max: scenario
+                .archive
+                .map_or(scenario.network.archive_round_trip_max, |archive| archive.round_trip_max),
             mirror_round_trip_max: scenario.network.delay * 4,
             ..Paths::sound(scenario.coordinators + 1)
         }
@@ -81,7 +83,7 @@ impl Paths {
             mirror_round_trip_max: Duration::ZERO,
             outage: (Outage::Down, now),
             full_until: now,
-            ends: vec![End { mirror: None, life: 0, unreachable_until: None }; coordinators],
+            ends: vec![End { mirror: None, life: 0, unreachable_until: None, slow_path: None }; coordinators],
         }
     }
 
@@ -89,6 +91,13 @@ impl Paths {
     pub fn kill(&mut self, coordinator: usize) {
         let end = &mut self.ends[coordinator];
         (end.mirror, end.life) = (None, end.life + 1);
+    }
+
+    /// When a message has crossed to or from a coordinator's zone, if that is slow.
+    fn cross_zones(&mut self, coordinator: usize) -> Option<Instant> {
+        let (path, until) = self.ends[coordinator].slow_path?;
+        let now = Instant::now();
+        (now < until).then(|| until.min(now + path.delay + path.retransmissions(&mut self.rng)))
     }
 
     /// How long a call takes, and what becomes of it.
@@ -170,8 +179,12 @@ impl Caller {
     }
 }
 
-/// Waits until a coordinator can be reached.
+/// Waits until a message has come to a coordinator, or has left its zone.
 async fn reach(paths: &Mutex<Paths>, coordinator: usize) -> End {
+    let crossed_at = paths.lock().cross_zones(coordinator);
+    if let Some(crossed_at) = crossed_at {
+        sleep_until(crossed_at).await;
+    }
     loop {
         let end = paths.lock().ends[coordinator].clone();
         let Some(until) = end.unreachable_until.filter(|&until| Instant::now() < until) else { return end };

@@ -59,6 +59,8 @@ pub struct Record {
     pub leader_busy: Duration,
     /// How often a leader called a worker silent or hung.
     pub alarms: u32,
+    /// Each time that a leader left out a slow zone.
+    pub zones_left_out: Vec<Duration>,
     /// A digest of every step, to show that a replay takes the same ones.
     pub trace: u64,
     /// The cluster at the end, as the first queue's clients see it.

@@ -1,91 +1,251 @@
-//! Sixteen rollups want a proof in every slot, while machines fail: the experiment behind journal/slowest-batches.md.
+//! Sixteen rollups want a proof in every slot, while machines fail: `bench/scenarios/sixteen-rollups.toml`, in the shapes
+//! and at the costs of its real run. journal/slowest-batches.md compares the two.
 
 use std::ops::Range;
 use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use tutti_records::QueueSettings;
+use tutti_scheduler::Tuning;
 
 use crate::chaos::pick;
 use crate::churn::NOTICE;
 use crate::target::{Fleet, GIGABIT, SLOT, ZONE};
-use crate::{Batch, Departure, Fault, Filling, Keys, Record, Scenario, SlowPath, Target, When};
+use crate::world::NOISY_FACTOR;
+use crate::{
+    Batch, Departure, Fault, Filling, Keys, LeaderCosts, Machines, Queue, Record, Scenario, SlowPath, Target, When,
+};
 
-/// The slices of each smaller size of the largest rollup's keys. The other keys have the same shares.
+/// The slices of each smaller size, for keys whose largest has [`LARGEST_SIZE`]. Keys with fewer sizes skip some.
 const SMALLER_SIZES: [u32; 11] = [41, 71, 116, 181, 266, 371, 491, 631, 791, 966, 1161];
 const LARGEST_SIZE: u32 = 1364;
-/// The slices that hash the top of the tree, which wait for the seal.
-const LATE_SLICES: u32 = 29;
-const PEAK_SLOTS: u32 = 12;
-/// The peak is followed by these, in which its backlog clears.
-const LAST_SLOTS: u32 = 3;
+/// What one core of the real fleet took for the largest rollup's full batch of [`Circuit::Payments`], with no work repeated.
+const BATCH_CORE_SECONDS: f64 = 6200.0;
+/// The bytes of that batch's inputs. Every circuit has as many for a payment.
+const BATCH_BYTES: f64 = 39e6;
+/// The leader's link has 5 Gbit/s. Each body leaves it four times: to the workers, the archive and two mirrors.
+const LEADER_BYTES_PER_SECOND: f64 = 5.0 * GIGABIT / 4.0;
+/// The leader's zone is slow for this long, and is then cut off for a minute.
+const SLOW_FOR: Duration = Duration::from_secs(30);
 const MINUTE: Duration = Duration::from_secs(60);
+/// When all the spot machines go, they do so within this time.
+const SPOT_LOSS_TIME: Duration = Duration::from_secs(2);
+/// A spot machine's successor starts after this.
+const REPLACED_AFTER: Duration = Duration::from_secs(45);
 
-/// A run in which batches are mostly part full. Near its end comes a *peak*, in which all are full.
+/// The circuit that all sixteen rollups use.
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum Circuit {
+    /// `payments`, which the real run had.
+    Payments,
+    /// `rollup`.
+    Rollup,
+}
+
+/// What goes wrong. Beside the small faults and the zone's, a spot machine goes each minute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Faults {
+    /// Nothing.
+    None,
+    /// At the peak a machine crawls for a minute, and the leader dies.
+    Small,
+    /// At the peak the leader's zone is slow, and is then lost.
+    Zone,
+    /// The small faults, and then the zone's.
+    Every,
+    /// At the peak all the spot machines are given two seconds' notice.
+    SpotWithNotice,
+    /// At the peak all the spot machines lose their power.
+    SpotInSilence,
+}
+
+/// A run in which batches are mostly part full. It ends with a *peak*, in which all are full.
 #[derive(Clone, Copy, Debug)]
 pub struct Slots {
-    /// The machines, and the largest rollup.
-    pub fleet: Fleet,
-    /// How many slots come before the peak. 142 give about 1,000 batches.
+    /// The circuit.
+    pub circuit: Circuit,
+    /// The machines, of eight cores each.
+    pub workers: u32,
+    /// How many of the sixteen rollups there are, the largest first.
+    pub rollups: usize,
+    /// The share of the scenario's payments that each rollup has. A small fleet with its share of them is cheaper to simulate.
+    pub load: f64,
+    /// How many times as long as the real fleet's the cores take.
+    pub slowness: f64,
+    /// The share of the machines that are spot machines, and join with a token.
+    pub spot_share: f64,
+    /// How many slots come before the peak.
     pub before_peak: u32,
+    /// The scheduler's tuning.
+    pub tuning: Tuning,
+}
+
+/// The slices of a full batch. *Hash* slices have fifth powers, *plain* ones have none, and *late* ones wait for the seal.
+#[derive(Clone, Copy)]
+struct Shape {
+    hash: u32,
+    plain: u32,
+    late: u32,
+    /// A slice's time, where 1 is that of 2^18 rows.
+    slice_size: f64,
+    sizes: usize,
+    /// Against the largest rollup's.
+    payments: f64,
+}
+
+impl Circuit {
+    /// For 49,152, 3,000 and 1,024 payments.
+    fn shapes(self) -> [Shape; 3] {
+        let [large, medium, small] = match self {
+            Circuit::Payments => [(1586, 1075, 61), (115, 79, 8), (82, 55, 8)],
+            Circuit::Rollup => [(745, 459, 62), (60, 30, 5), (43, 22, 5)],
+        };
+        let shape = |(hash, plain, late), slice_size, sizes, payments: f64| Shape {
+            hash,
+            plain,
+            late,
+            slice_size,
+            sizes,
+            payments: payments / 49_152.0,
+        };
+        [shape(large, 1.0, 12, 49_152.0), shape(medium, 1.0, 6, 3000.0), shape(small, 0.55, 4, 1024.0)]
+    }
+}
+
+impl Shape {
+    fn times(self, load: f64) -> Shape {
+        let [hash, plain, late] = [self.hash, self.plain, self.late].map(|it| (f64::from(it) * load).round() as u32);
+        Shape { hash, plain, late: late.max(1), payments: self.payments * load, ..self }
+    }
+
+    fn slices(self) -> u32 {
+        self.hash + self.plain + self.late
+    }
+
+    fn keys(self, srs: u8) -> Keys {
+        let mut keys = Keys { srs, slice_size: self.slice_size, ..Keys::as_measured(self.slices(), self.plain) };
+        let size = |index: usize| (SMALLER_SIZES[index * 12 / self.sizes - 1] * self.slices()).div_ceil(LARGEST_SIZE);
+        let mut sizes = Vec::from_iter((1..self.sizes).map(size));
+        sizes.dedup();
+        (keys.workload.smaller_sizes, keys.workload.key_bytes) = (sizes.into(), 96 << 18);
+        keys
+    }
+
+    /// A batch of the smallest size that holds it. The slices that it leaves empty wait for the seal too.
+    fn filled(self, keys: &Keys, fill: f64, time: Duration) -> Batch {
+        let early = (f64::from(self.hash + self.plain) * fill).ceil() as u32;
+        let size = keys.workload.smaller_sizes.iter().copied().find(|&size| size >= early + self.late);
+        let late_share = 1.0 - f64::from(early + self.late) / f64::from(size.unwrap_or(self.slices()));
+        let filling = Filling { time, swing: 0.3, more_heads: self.late - 1, late_share, interruption: None };
+        Batch { size, filling: Some(filling), ..Batch::default() }
+    }
 }
 
 impl Slots {
-    /// The load, with no fault. The largest rollup's batches come first, so each one's place is its slot.
-    pub fn calm(&self, seed: u64) -> Scenario {
-        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let mut scenario = self.fleet.sixteen_rollups(seed);
-        for keys in &mut scenario.keys {
-            let mut sizes = SMALLER_SIZES.map(|size| (size * keys.workload.slices()).div_ceil(LARGEST_SIZE)).to_vec();
-            sizes.dedup();
-            keys.workload.smaller_sizes = sizes.into();
+    /// The whole load on so many of the real run's machines, with two slots before the peak.
+    pub fn new(circuit: Circuit, workers: u32) -> Slots {
+        Slots {
+            circuit,
+            workers,
+            rollups: 16,
+            load: 1.0,
+            slowness: 1.0,
+            spot_share: 0.5,
+            before_peak: 2,
+            tuning: Tuning::default(),
         }
-        for (queue, rollup) in scenario.queues.iter().enumerate() {
-            let cadence = scenario.config.settings(&rollup.settings).cadence;
-            let mut delay = Duration::from_secs(5) * queue.saturating_sub(4) as u32;
-            let mut sealed_at = delay + cadence;
-            while sealed_at <= SLOT * (self.peak().end + LAST_SLOTS) {
-                let is_peak = SLOT * self.peak().start < sealed_at && sealed_at <= SLOT * self.peak().end;
-                let fill = if is_peak { 1.0 } else { pick(rng, &[0.05, 0.5, 0.5]) * rng.random_range(0.3..1.7) };
-                scenario.batches.push(Batch { queue, delay, ..filled(&scenario.keys[rollup.keys], fill, cadence) });
-                (delay, sealed_at) = (cadence, sealed_at + cadence);
+    }
+
+    /// The largest rollup's batches come first, so each one's place is its slot.
+    pub fn scenario(&self, seed: u64, faults: Faults) -> Scenario {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let peak = self.peak(faults);
+        let mut scenario = self.calm(rng, seed, peak.clone());
+        if faults == Faults::None {
+            return scenario;
+        }
+        scenario.transient_workers = (f64::from(self.workers) * self.spot_share).round() as u32;
+        if let Faults::SpotWithNotice | Faults::SpotInSilence = faults {
+            let departure =
+                if faults == Faults::SpotInSilence { Departure::Silent } else { Departure::Notice(SPOT_LOSS_TIME) };
+            let first = during(rng, peak.start + 1);
+            for target in (0..scenario.transient_workers).map(Target::Worker) {
+                let when = When { after: first.after + SPOT_LOSS_TIME.mul_f64(rng.random()), ..first };
+                scenario.faults.push((when, Fault::Replace { target, departure, down: REPLACED_AFTER }));
+            }
+            return scenario;
+        }
+        for slot in (0..peak.end).step_by(5) {
+            let target = Target::Worker(rng.random_range(0..scenario.transient_workers));
+            let departure = if rng.random_bool(0.4) { Departure::Silent } else { Departure::Notice(NOTICE) };
+            scenario.faults.push((during(rng, slot), Fault::Replace { target, departure, down: REPLACED_AFTER }));
+        }
+        if faults != Faults::Zone {
+            let target = Target::Worker(rng.random_range(0..self.workers));
+            scenario.faults.push((during(rng, peak.start), Fault::Slow { target, factor: 5.0, length: MINUTE }));
+            scenario.faults.push((during(rng, peak.start + 3), Fault::KillLeader { down: Duration::from_secs(20) }));
+        }
+        if faults != Faults::Small {
+            let slows = during(rng, peak.end - 9);
+            let bytes_per_second = GIGABIT / 50.0 * self.load;
+            let path = SlowPath { delay: Duration::from_millis(100), loss: 0.05, bytes_per_second };
+            let loss = Fault::LoseZone { zone: ZONE, length: MINUTE, is_cut: true, has_leader: false };
+            scenario.faults.push((slows, Fault::SlowZone { zone: ZONE, length: SLOW_FOR, path, has_leader: true }));
+            scenario.faults.push((When { after: slows.after + SLOW_FOR, ..slows }, loss));
+        }
+        scenario
+    }
+
+    /// The slots of the peak. It lasts until just after its last fault.
+    pub fn peak(&self, faults: Faults) -> Range<u32> {
+        let slots = match faults {
+            Faults::None | Faults::SpotWithNotice | Faults::SpotInSilence => 5,
+            Faults::Small => 6,
+            Faults::Zone => 10,
+            Faults::Every => 16,
+        };
+        self.before_peak..self.before_peak + slots
+    }
+
+    /// The largest rollup and three small ones have a batch in each slot, and twelve smaller ones in every fifth.
+    fn calm(&self, rng: &mut ChaCha8Rng, seed: u64, peak: Range<u32>) -> Scenario {
+        let shapes = self.circuit.shapes().map(|shape| shape.times(self.load));
+        let fleet = Fleet { machines: self.machines(shapes[0]), tuning: self.tuning, ..Fleet::of(self.workers) };
+        let mut scenario = fleet.scenario(seed, 0);
+        scenario.network.delay = Duration::from_micros(700);
+        scenario.network.bytes_per_second = LEADER_BYTES_PER_SECOND * self.load;
+        scenario.network.archive_round_trip_max = Duration::from_millis(60);
+        // A real leader's scheduler took twice what it took with hollow workers.
+        let costs = LeaderCosts::measured((2.0 / self.load).round() as u32);
+        scenario.leader_costs = Some(LeaderCosts { round: Duration::from_millis(6), ..costs });
+        scenario.keys = (0..).zip(shapes).map(|(srs, shape)| shape.keys(srs)).collect();
+        (scenario.queues, scenario.batches) = (Vec::new(), Vec::new());
+        for queue in 0..self.rollups {
+            let (keys, slots) = [(0, 1), (1, 1), (1, 1), (1, 1)].get(queue).copied().unwrap_or((2, 5));
+            let settings = QueueSettings { cadence_s: Some(12 * slots), deadline_s: Some(10), ..Default::default() };
+            scenario.queues.push(Queue { keys, settings, added_after: None });
+            // The twelve take turns to seal, so each one's first batch fills for less than its cadence.
+            let mut time = if queue < 4 { SLOT } else { Duration::from_secs(5) * (queue as u32 - 3) };
+            let (mut delay, mut sealed_at) = (Duration::ZERO, time);
+            while sealed_at <= SLOT * peak.end {
+                let usual = pick(rng, &[0.05, 0.5, 0.5]) * rng.random_range(0.3..1.7);
+                let fill = if sealed_at > SLOT * peak.start { 1.0 } else { usual };
+                scenario.batches.push(Batch { queue, delay, ..shapes[keys].filled(&scenario.keys[keys], fill, time) });
+                (delay, time, sealed_at) = (time, SLOT * slots, sealed_at + SLOT * slots);
             }
         }
         scenario
     }
 
-    /// Half the machines are spot machines, and one goes each minute. Every five minutes another crawls for a minute.
-    /// The leader dies half way to the peak.
-    pub fn with_small_faults(&self, seed: u64) -> Scenario {
-        let rng = &mut ChaCha8Rng::seed_from_u64(!seed);
-        let mut scenario = Scenario { transient_workers: self.fleet.workers / 2, ..self.calm(seed) };
-        for slot in (0..self.peak().end).step_by(5) {
-            let target = Target::Worker(rng.random_range(0..scenario.transient_workers));
-            let departure = if rng.random_bool(0.4) { Departure::Silent } else { Departure::Notice(NOTICE) };
-            scenario.faults.push((during(rng, slot), Fault::Replace { target, departure, down: MINUTE }));
-        }
-        for slot in (0..=self.before_peak).rev().step_by(25) {
-            let target = Target::Worker(rng.random_range(0..self.fleet.workers));
-            scenario.faults.push((during(rng, slot), Fault::Slow { target, factor: 5.0, length: MINUTE }));
-        }
-        scenario.faults.push((during(rng, self.before_peak / 2), Fault::KillLeader { down: SLOT }));
-        scenario
-    }
-
-    /// The same, and in the peak the leader's zone is slow for two slots, and is then cut off for a minute.
-    pub fn with_every_fault(&self, seed: u64) -> Scenario {
-        let mut scenario = self.with_small_faults(seed);
-        let slows = during(&mut ChaCha8Rng::seed_from_u64(seed), self.before_peak + 2);
-        let bytes_per_second = GIGABIT / 50.0 * f64::from(self.fleet.workers) / 128.0;
-        let path = SlowPath { delay: Duration::from_millis(100), loss: 0.05, bytes_per_second };
-        let loss = Fault::LoseZone { zone: ZONE, length: MINUTE, is_cut: true, has_leader: true };
-        scenario.faults.push((slows, Fault::SlowZone { zone: ZONE, length: SLOT * 2, path }));
-        scenario.faults.push((When { after: slows.after + SLOT * 2, ..slows }, loss));
-        scenario
-    }
-
-    fn peak(&self) -> Range<u32> {
-        self.before_peak..self.before_peak + PEAK_SLOTS
+    fn machines(&self, largest: Shape) -> Machines {
+        let machines = Fleet::of(self.workers).machines;
+        // Like a measurement, the batch's time includes what busy neighbours cost.
+        let mean_speed = 1.0 - machines.noisy_share * (1.0 - 1.0 / NOISY_FACTOR);
+        let msms = Circuit::Payments.shapes()[0].keys(0).batch_msms();
+        let msm = Duration::from_secs_f64(BATCH_CORE_SECONDS * self.slowness * mean_speed / msms);
+        let input_bytes = (BATCH_BYTES * largest.payments) as usize / largest.slices() as usize;
+        Machines { msm, input_bytes, runs_max: 16, cost_error: 1.0, away_slowness: 1.1, ..machines }
     }
 }
 
@@ -93,16 +253,6 @@ impl Slots {
 pub fn waits(scenario: &Scenario, record: &Record, queue: usize) -> Vec<f64> {
     let batches = scenario.batches.iter().zip(&record.batches).filter(|(batch, _)| batch.queue == queue);
     batches.map(|(batch, record)| (record.wait - batch.filling.unwrap_or_default().time).as_secs_f64()).collect()
-}
-
-/// A batch of the smallest size that holds it. The slices that it leaves empty wait for the seal too.
-fn filled(keys: &Keys, fill: f64, time: Duration) -> Batch {
-    let largest = keys.workload.slices();
-    let late = (LATE_SLICES * largest).div_ceil(LARGEST_SIZE);
-    let early = (f64::from(largest - late) * fill).ceil() as u32;
-    let size = keys.workload.smaller_sizes.iter().copied().find(|&size| size >= early + late);
-    let late_share = 1.0 - f64::from(early) / f64::from(size.unwrap_or(largest));
-    Batch { size, filling: Some(Filling { time, swing: 0.3, late_share, interruption: None }), ..Batch::default() }
 }
 
 fn during(rng: &mut ChaCha8Rng, slot: u32) -> When {

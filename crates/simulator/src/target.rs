@@ -3,13 +3,10 @@
 
 use std::time::Duration;
 
-use tutti_records::QueueSettings;
 use tutti_scheduler::Tuning;
 
-use crate::world::NOISY_FACTOR;
 use crate::{
-    Batch, Downloads, Fault, Filling, Keys, Kind, Machines, Queue, Record, Scenario, SlowPath, Target, Violation, When,
-    run,
+    Batch, Downloads, Fault, Filling, Keys, Kind, Machines, Record, Scenario, SlowPath, Target, Violation, When, run,
 };
 
 /// A gigabit a second, in bytes.
@@ -91,7 +88,7 @@ impl Fleet {
         let mut scenario = Scenario::calm(seed, self.slices, self.workers, self.machines, WARM_UPS + batches);
         (scenario.config.tuning, scenario.config.workers_min, scenario.coordinators) = (self.tuning, 1, 3);
         scenario.network.downloads = Some(self.downloads);
-        scenario.keys = vec![keys(self.slices, 0)];
+        scenario.keys = vec![keys(self.slices)];
         let filling = Some(Filling { time: self.fill_time, ..Filling::default() }).filter(|it| !it.time.is_zero());
         scenario.batches.fill(Batch { waits_for_last: true, filling, ..Batch::default() });
         scenario
@@ -113,7 +110,7 @@ impl Fleet {
 
     /// A zone is reached only by this path.
     pub fn slow_zone(path: SlowPath) -> Fault {
-        Fault::SlowZone { zone: ZONE, length: FAULT_LENGTH, path }
+        Fault::SlowZone { zone: ZONE, length: FAULT_LENGTH, path, has_leader: false }
     }
 
     /// A zone loses power.
@@ -172,28 +169,6 @@ impl Fleet {
         Ok((times[fetched as usize - 1].as_secs_f64(), f64::from(fetched) / f64::from(self.slices)))
     }
 
-    /// Sixteen queues, with no batch yet: the largest rollup and three small ones for each slot, and twelve smaller ones
-    /// for every fifth.
-    pub(crate) fn sixteen_rollups(&self, seed: u64) -> Scenario {
-        let mut scenario = self.scenario(seed, 0);
-        scenario.keys.extend([keys(self.slices / 12, 1), keys(self.slices / 24, 2)]);
-        (scenario.queues, scenario.batches) = (Vec::new(), Vec::new());
-        for queue in 0..16 {
-            let (keys, slots) = [(0, 1), (1, 1), (1, 1), (1, 1)].get(queue).copied().unwrap_or((2, 5));
-            let settings = QueueSettings { cadence_s: Some(12 * slots), deadline_s: Some(10), ..Default::default() };
-            scenario.queues.push(Queue { keys, settings, added_after: None });
-        }
-        scenario
-    }
-
-    /// The same fleet, with cores of which one would take so many seconds for a full batch of 49,152 payments. Like a
-    /// measurement, that includes what busy neighbours cost.
-    pub fn with_batch_cost(&self, core_seconds: f64) -> Fleet {
-        let mean_speed = 1.0 - self.machines.noisy_share * (1.0 - 1.0 / NOISY_FACTOR);
-        let msm = Duration::from_secs_f64(core_seconds * mean_speed / keys(1364, 0).batch_msms());
-        Fleet { machines: Machines { msm, cost_error: 1.0, ..self.machines }, ..*self }
-    }
-
     fn calm_wait(&self, seed: u64) -> Result<f64, Violation> {
         Ok(self.wait(&run(&self.scenario(seed, 1))?, WARM_UPS))
     }
@@ -204,8 +179,8 @@ impl Fleet {
 }
 
 /// Slices of 2^19 rows on BLS12-381.
-fn keys(slices: u32, srs: u8) -> Keys {
-    let mut keys = Keys { srs, ..Keys::payments(slices) };
+fn keys(slices: u32) -> Keys {
+    let mut keys = Keys::payments(slices);
     keys.workload.key_bytes = 96 << 19;
     keys
 }

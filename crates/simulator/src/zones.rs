@@ -39,7 +39,8 @@ impl Scenario {
                 bytes_per_second: pick(rng, &[1e5, 1e9]),
             };
             let loss = Fault::LoseZone { zone, length, is_cut: rng.random(), has_leader: rng.random() };
-            scenario.faults.push((When { batch, after }, pick(rng, &[loss, Fault::SlowZone { zone, length, path }])));
+            let slowing = Fault::SlowZone { zone, length, path, has_leader: false };
+            scenario.faults.push((When { batch, after }, pick(rng, &[loss, slowing])));
         }
         scenario.transient_workers = pick(rng, &[0, 0, workers / 2]);
         scenario

@@ -8,7 +8,9 @@ mod zones;
 use std::time::Duration;
 
 use common::{hang, kill, seconds, slow, wait, with};
-use tutti_simulator::{Batch, Defect, Fault, Flaw, Kind, LeaderCosts, Machines, Queue, Record, Scenario, Target, run};
+use tutti_simulator::{
+    Batch, Defect, Fault, Flaw, Keys, Kind, LeaderCosts, Machines, Queue, Record, Scenario, Target, run,
+};
 
 /// Machines that differ only as their kinds do.
 const STEADY: Machines = Machines { spread: 0.0, noisy_share: 0.0, cost_error: 1.0, ..Machines::FINE };
@@ -230,6 +232,15 @@ fn an_overloaded_leader_slows_down_in_proportion_and_suspects_nobody() {
         assert!((3.0 * wait..4.2 * wait).contains(&longer), "{queues} queues: {wait} s became {longer} s");
         assert_eq!((slow.alarms, slower.alarms), (0, 0), "{queues} queues");
     }
+}
+
+/// Each worker has enough slices to be levelled.
+#[test]
+fn an_overloaded_leader_moves_no_slices_for_its_own_delay() {
+    let [slow, slower] = [16, 64].map(|slowness| {
+        worst_wait(&run(&Scenario { keys: vec![Keys::even(640)], ..with_a_slow_leader(4, slowness) }).unwrap())
+    });
+    assert!(slower < 4.2 * slow, "{slow} s became {slower} s");
 }
 
 #[test]

@@ -9,6 +9,7 @@ use std::time::Duration;
 use common::{hang, kill, seconds, slow, wait, with};
 use rayon::prelude::*;
 use tutti_scheduler::Tuning;
+use tutti_simulator::slots::{Circuit, Faults, Slots};
 use tutti_simulator::{Fault, Keys, Kind, Lie, Machines, Record, Scenario, Target, run, slice_cost, tasks};
 
 const SEEDS: u64 = 20;
@@ -223,6 +224,23 @@ fn key_copies() {
 fn absence_max() {
     let restarts = with(fine(1), 0, 1.0, (0..2).map(|worker| kill(worker, 30.0)));
     check(restarts, |it| it.absence_max = Duration::ZERO, keys_fetched_later, 3.0);
+}
+
+/// The largest rollup alone, on a sixth of its machines. Two of those turn slow while the second batch fills.
+#[test]
+fn level_margin() {
+    let load = Slots { rollups: 1, load: 1.0 / 6.0, before_peak: 0, ..Slots::new(Circuit::Rollup, 12) };
+    let mut scenario = with(load.scenario(0, Faults::None), 1, 6.0, [0, 1].map(|worker| slow(worker, 2.0, 20.0)));
+    scenario.batches.truncate(2);
+    check(scenario, |it| it.level_margin = HUGE, |record| last_wait(record) - 12.0, 1.03);
+}
+
+/// Sixteen rollups, on a fleet that is a little too small for them.
+#[test]
+fn crowded_load() {
+    let load = Slots { load: 1.0 / 3.0, slowness: 1.12, before_peak: 0, ..Slots::new(Circuit::Rollup, 13) };
+    let from_the_seal = |record: &Record| wait(record, 4) - 12.0;
+    check_over(8, load.scenario(0, Faults::None), |it| it.crowded_load = HUGE, from_the_seal, 1.05);
 }
 
 #[test]

@@ -13,12 +13,16 @@ impl<S> Agenda<S> {
         self.running.len() < self.machine.cores as usize
     }
 
-    /// The cores that are left for new tasks of this urgency. In a crowded fleet no task keeps more than its own,
+    pub(super) fn is_crowded(&self, place: usize) -> bool {
+        place < self.crowded as usize
+    }
+
+    /// The cores that are left for new tasks of this urgency. No task of a crowded batch keeps more than its own,
     /// since help is wasteful: a task on eight cores loses a third of them.
     pub(super) fn cores_left_for(&self, urgency: Urgency) -> u32 {
         let taken = self.running.iter().map(|running| {
-            let is_more_urgent = (self.place_of(running.job), !running.is_due) < urgency;
-            if is_more_urgent && !self.is_crowded { running.cores_max } else { 1 }
+            let place = self.place_of(running.job);
+            if (place, !running.is_due) < urgency && !self.is_crowded(place) { running.cores_max } else { 1 }
         });
         self.machine.cores.saturating_sub(taken.sum())
     }

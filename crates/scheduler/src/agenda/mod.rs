@@ -117,7 +117,7 @@ pub struct Agenda<S> {
     /// See [`Order::Expect`].
     expected: Option<JobId>,
     /// See [`Order::Crowded`].
-    is_crowded: bool,
+    crowded: u32,
     /// In the order in which they were first assigned, which is the order in which those of one batch are served.
     runs: Vec<Run<S>>,
     keys: BTreeMap<SrsId, Keys>,
@@ -149,7 +149,7 @@ impl<S> Agenda<S> {
             troubled_sets: BTreeMap::new(),
             batches: Vec::new(),
             expected: None,
-            is_crowded: false,
+            crowded: 0,
             runs: Vec::new(),
             keys,
             to_delete: BTreeSet::new(),
@@ -171,7 +171,7 @@ impl<S> Agenda<S> {
         self.runs.iter_mut().for_each(|run| run.leader = None);
         self.keys.values_mut().for_each(Keys::on_listed);
         self.expected = None;
-        self.is_crowded = false;
+        self.crowded = 0;
         let held_keys = |(&srs, keys): (&SrsId, &Keys)| HeldKeys {
             srs,
             slices: self.held_slices(srs),
@@ -238,7 +238,7 @@ impl<S> Agenda<S> {
             Order::Drain => self.drain(reports),
             Order::Dismiss => self.is_dismissed = true,
             Order::Expect(job) => self.expected = job,
-            Order::Crowded(is_crowded) => self.is_crowded = is_crowded,
+            Order::Crowded(batches) => self.crowded = batches,
         }
     }
 
@@ -334,8 +334,8 @@ impl<S> Agenda<S> {
     }
 
     fn long_hold_after(&self, run: &Run<S>) -> Duration {
-        let awaited = || self.runs.iter().filter(|other| other.id.job == run.id.job && other.is_awaited()).count();
-        run.grouping().map_or(Duration::ZERO, |it| crate::holding::long_hold(it, awaited(), self.machine.cores))
+        let awaited = self.runs.iter().filter(|other| other.id.job == run.id.job).map(Run::awaited);
+        run.grouping().map_or(Duration::ZERO, |it| crate::holding::long_hold(it, awaited, self.machine.cores))
     }
 
     /// Whether no batch wants anything of this worker.

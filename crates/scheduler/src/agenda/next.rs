@@ -45,7 +45,7 @@ impl<S> Agenda<S> {
             }
             if !runnable.is_empty() || self.expected == Some(job) {
                 runnable.sort_unstable_by_key(|&(room, index, next)| {
-                    (!next.is_due, room, next.rank(self.is_crowded), index)
+                    (!next.is_due, room, next.rank(self.is_crowded(place)), index)
                 });
                 return runnable.into_iter().map(|(_, index, next)| (index, next)).collect();
             }

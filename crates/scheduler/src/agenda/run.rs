@@ -159,7 +159,12 @@ impl<S> Run<S> {
 
     /// Whether the present round waits for a reply that it has yet to compute.
     pub fn is_awaited(&self) -> bool {
-        !((self.wanted & self.table.due_by(self.challenges.len())) - self.kept).is_empty()
+        !self.awaited().is_empty()
+    }
+
+    /// Those replies.
+    pub fn awaited(&self) -> TaskSet {
+        (self.wanted & self.table.due_by(self.challenges.len())) - self.kept
     }
 
     /// The tasks that it need not run again.

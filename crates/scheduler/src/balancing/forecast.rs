@@ -15,6 +15,8 @@ pub(crate) enum Availability {
     Available,
     /// It keeps what it has of a batch that can end soon, and is given only what nobody else can take.
     Draining,
+    /// Its zone is slow. It keeps, and is given, only what nobody else can take.
+    Far,
     /// It answers, but has passed the hard limit. Its tasks go to others, and it is given only what nobody else can take.
     Hung,
     /// It is gone or silent, so its tasks go to others.
@@ -24,7 +26,7 @@ pub(crate) enum Availability {
 impl Availability {
     /// Whether the worker is expected to finish the tasks that it has.
     pub fn is_working(self) -> bool {
-        self <= Availability::Draining
+        self <= Availability::Far
     }
 }
 
@@ -32,6 +34,7 @@ impl Availability {
 pub(crate) struct Forecast {
     pub availability: Availability,
     pub host: Arc<str>,
+    pub cores: u32,
     /// How often its replies to this batch have been in doubt.
     pub doubts: u32,
     /// The seconds that the worker takes for a cost of 1, using all its cores.
@@ -102,6 +105,10 @@ impl Forecast {
     /// Whether the round is waiting for it.
     pub fn is_awaited(&self) -> bool {
         self.totals.due > 0
+    }
+
+    pub fn runs_wanted(&self) -> usize {
+        self.totals.wanted
     }
 
     /// Whether it has work in later rounds.

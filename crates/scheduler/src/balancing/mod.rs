@@ -2,14 +2,14 @@
 //!
 //! This is work stealing, with the leader as matchmaker. A round ends when its last worker does, so the leader forecasts
 //! when each will. A worker that has done its part in the round takes work from the latest, if it holds the slice's key
-//! and would end that work sooner. Busy workers take nothing: real speeds change too often to move work on a forecast
-//! alone.
+//! and would end that work sooner. A busy worker takes only what `levelling` gives it.
 //!
 //! One kind of move serves every case. It cuts a worker's list of tasks for one slice, and hands over all that follows
 //! the cut. A cut before a slice that nobody has begun is plain work stealing. A cut in the middle shares out a late
 //! slice. A cut before the task that is running is hedging: that task runs to its end anyway, and the first reply wins.
 
 mod forecast;
+mod levelling;
 #[cfg(test)]
 mod tests;
 
@@ -31,7 +31,7 @@ const UNBUILT_COPIES_MAX: usize = 3;
 /// typical worker, and its tasks move at the lower price even once the budget for that is spent.
 const STRAGGLER_SLOWNESS: f32 = 2.0;
 
-/// In a crowded fleet no core is idle, so a move must gain this many seconds for each second of work that it repeats.
+/// For a crowded batch, or a busy taker, no core is idle. So a move must gain this many seconds for each second of work that it repeats.
 const CROWDED_WORK_PRICE: f32 = 3.0;
 
 /// The most moves of choice in one plan, the latest workers' first. Each costs the leader time, in which more workers
@@ -70,6 +70,10 @@ pub(crate) struct View<'a> {
     pub is_held_up: bool,
     /// Whether other batches press for the cores that repeated work would take.
     pub is_crowded: bool,
+    /// Whether the leader has lately read its reports as they came. If not, any busy worker may only seem to be late.
+    pub is_up_to_date: bool,
+    /// What a typical core takes for a task of cost 1, in seconds.
+    pub task_time: f32,
     /// How much more work may be repeated at the lower price, as a cost.
     pub hedge_budget: f32,
     /// By worker.
@@ -93,11 +97,13 @@ pub(crate) struct Move {
 pub(crate) fn plan(view: View, may_balance: bool) -> Vec<Move> {
     let mut planner = Planner { usual_doubts: usual_doubts(&view), view, moves: Vec::new() };
     planner.cover();
-    if planner.view.is_held_up {
-        planner.relieve_draining();
+    planner.relieve_unwanted();
+    let moves_max = planner.moves.len() + MOVES_MAX;
+    if planner.view.is_up_to_date && (may_balance || planner.view.is_held_up) {
+        planner.level(moves_max);
     }
     if may_balance {
-        planner.balance();
+        planner.balance(moves_max);
     }
     planner.moves
 }
@@ -141,10 +147,12 @@ impl Planner<'_> {
         }
     }
 
-    /// Gives the tasks of draining workers to workers that are staying, wherever one holds the key and is as trusted.
-    fn relieve_draining(&mut self) {
-        let draining = self.forecasts().filter(|(_, forecast)| forecast.availability == Availability::Draining);
-        let runs = draining.flat_map(|(worker, forecast)| forecast.runs.iter().map(move |run| (worker, *run)));
+    /// Gives the tasks of far workers to available ones, wherever one holds the key and is as trusted. So with those of
+    /// draining workers, if the batch is held up.
+    fn relieve_unwanted(&mut self) {
+        let is_unwanted = |it| it == Availability::Far || (it == Availability::Draining && self.view.is_held_up);
+        let unwanted = self.forecasts().filter(|(_, forecast)| is_unwanted(forecast.availability));
+        let runs = unwanted.flat_map(|(worker, forecast)| forecast.runs.iter().map(move |run| (worker, *run)));
         for (from, run) in Vec::from_iter(runs.filter(|(_, run)| !run.wanted.is_empty())) {
             let slice = run.id.slice;
             let is_fit = |&to: &WorkerId| {
@@ -194,7 +202,7 @@ impl Planner<'_> {
     }
 
     /// Takes tasks from the worker that would end last, again and again, until no move gains enough.
-    fn balance(&mut self) {
+    fn balance(&mut self, moves_max: usize) {
         if self.view.forecasts.iter().all(|it| !it.can_take_more() || it.availability != Availability::Available) {
             return;
         }
@@ -208,7 +216,6 @@ impl Planner<'_> {
         let Some(last) = paces.len().checked_sub(1) else { return };
         let typical_pace = *paces.select_nth_unstable_by(last / 2, f32::total_cmp).1;
         let mut latest = BinaryHeap::from(ends);
-        let moves_max = self.moves.len() + MOVES_MAX;
         while self.moves.len() < moves_max
             && let Some((end, worker)) = latest.pop()
         {
@@ -282,11 +289,7 @@ impl Planner<'_> {
     fn offers(&self, giver: &Forecast, run: &Run, taker: &Forecast) -> Vec<TaskSet> {
         let view = &self.view;
         if !view.has_witness[run.id.slice as usize] {
-            // A worker that was relieved of the slice while it was busy with another task will never begin on it.
-            let is_tried = |it: &Run| !(it.wanted | it.done).is_empty();
-            let is_trying = |forecast: &Forecast| forecast.run(run.id.slice).is_some_and(is_tried);
-            let trying = self.candidates(run.id.slice).filter(|&worker| is_trying(self.forecast(worker))).count();
-            return if is_trying(taker) || trying < UNBUILT_COPIES_MAX { vec![run.wanted] } else { Vec::new() };
+            return if self.may_try_unbuilt(run.id.slice, taker) { vec![run.wanted] } else { Vec::new() };
         }
         // The tasks of later rounds go too, unless the taker has work of its own in those rounds, and would end them
         // later than the giver would have.
@@ -295,6 +298,15 @@ impl Planner<'_> {
             taker.has_later_work() && taker.end_of_proof(cost, view) > giver.end_of_proof(0.0, view)
         };
         run.cuts(view.due).map(|tasks| if is_too_much(tasks) { tasks & view.due } else { tasks }).collect()
+    }
+
+    /// See [`UNBUILT_COPIES_MAX`].
+    fn may_try_unbuilt(&self, slice: SliceId, taker: &Forecast) -> bool {
+        // A worker that was relieved of the slice while it was busy with another task will never begin on it.
+        let is_tried = |it: &Run| !(it.wanted | it.done).is_empty();
+        let is_trying = |forecast: &Forecast| forecast.run(slice).is_some_and(is_tried);
+        is_trying(taker)
+            || self.candidates(slice).filter(|&it| is_trying(self.forecast(it))).count() < UNBUILT_COPIES_MAX
     }
 
     fn make(&mut self, next: Move) {

@@ -31,6 +31,7 @@ fn worker(slices: &[SliceId]) -> Forecast {
     Forecast {
         availability: Availability::Available,
         host: format!("{slices:?}").into(),
+        cores: 1,
         doubts: 0,
         due_runs_max: 1,
         seconds_per_cost: 1.0,
@@ -72,6 +73,8 @@ fn plan_with(mut forecasts: Vec<Forecast>, change: impl FnOnce(&mut View)) -> Ve
         has_witness: vec![true; SLICES],
         is_held_up: false,
         is_crowded: false,
+        is_up_to_date: true,
+        task_time: 1.0,
         hedge_budget: 1.0,
         forecasts,
     };
@@ -115,6 +118,29 @@ fn the_cap_on_moves_leaves_no_slice_with_a_silent_worker() {
 fn a_busy_worker_takes_nothing_however_fast() {
     let fast = Forecast { seconds_per_cost: 0.1, ..worker(&[3]) };
     assert_eq!(plan(vec![worker(&[0, 1, 2]), fast]), []);
+}
+
+#[test]
+fn a_worker_that_would_end_the_proof_late_gives_whole_slices_to_a_busy_one() {
+    let uneven = || vec![Forecast { cores: 4, ..worker(&[0, 1, 2, 3, 4, 5]) }, worker(&[6])];
+    assert_eq!(plan(uneven()), [(0, set(&ALL), 1), (1, set(&ALL), 1)]);
+    assert_eq!(plan_with(uneven(), |view| view.forecasts[0].doubts = 1), [], "a reply is in doubt");
+    assert_eq!(plan_with(uneven(), |view| view.is_up_to_date = false), [], "the leader is behind");
+}
+
+#[test]
+fn before_the_seal_only_slices_that_nobody_has_begun_are_levelled() {
+    let runs = (0..5).map(|slice| run(slice, if slice < 4 { &[WITNESS] } else { &[] }, &ALL)).collect();
+    let moves =
+        plan_with(vec![Forecast { runs, cores: 4, ..worker(&[0]) }, worker(&[5])], |view| view.is_held_up = true);
+    assert_eq!(moves, [(4, set(&ALL), 1)]);
+}
+
+#[test]
+fn a_far_worker_keeps_only_what_nobody_else_can_take() {
+    let far = Forecast { availability: Availability::Far, ..worker(&[0, 1]) };
+    let moves = plan_with(vec![far, worker(&[2, 3, 4])], |view| view.barred = vec![(1, WorkerId(1))]);
+    assert_eq!(moves, [(0, set(&ALL), 1)]);
 }
 
 #[test]

@@ -36,6 +36,20 @@ impl Placement {
         absent.into_iter().take(missing.max(staying.len().div_ceil(STAYING_PER_ABSENT))).collect()
     }
 
+    /// How many of a key's `copies` are made good now. A fleet that has just lost a part of its workers has the least time
+    /// for downloads, and may soon get the workers back. So at first those that remain hold no more keys than is usual.
+    pub(super) fn copies_for_now(&mut self, copies: usize, workers: &Workers, config: &Config, now: Duration) -> usize {
+        let staying = workers.iter().filter(|worker| worker.is_staying()).count();
+        let in_proportion = (copies as f64 * staying as f64 / f64::from(config.workers_expected)).round() as usize;
+        // A fleet that has few keys has not lost workers, but is new.
+        let held =
+            || workers.ids().filter(|&id| workers[id].is_staying()).map(|id| self.held_by(id).len()).sum::<usize>();
+        let is_new = || 2 * held() < in_proportion * self.slices() as usize;
+        let first_end = || if is_new() { now } else { now + config.tuning.absence_max };
+        self.spared_until = (in_proportion < copies).then(|| self.spared_until.unwrap_or_else(first_end));
+        if self.spared_until.is_some_and(|until| now < until) { in_proportion } else { copies }
+    }
+
     /// By slice: how many of the `missing` copies are presumed to come back, with workers that are not among the `known`.
     ///
     /// Nothing is saved of those workers, so they are taken to be like the known ones: as often transient, and with as

@@ -48,6 +48,8 @@ pub(crate) struct Placement {
     due_homes: Vec<Option<DueHome>>,
     /// `None` until the leader first hands out keys.
     presumed: Option<Presumed>,
+    /// While the fleet lacks a copy's worth of its workers: until when the others do not make up for them.
+    spared_until: Option<Duration>,
     pub confined: Option<Confined>,
     /// Whether a disk has changed since this was last cleared.
     pub has_changed: bool,

@@ -1,6 +1,6 @@
 //! Replication of keys: which further keys each worker should fetch.
 //!
-//! Each slice's key should be on `key_copies` workers, in every zone, and on different hosts where possible. Each worker
+//! Each slice's key should be on `key_copies` workers, in every zone, on different hosts, and not all transient, where possible. Each worker
 //! should hold a share of all the copies in proportion to its cores, or a new worker could not be given work.
 //! Copies are scattered, so that a lost worker's slices spread over many others.
 
@@ -38,7 +38,7 @@ impl Placement {
         let partly_served = self.find_partly_served_sets(workers, now);
         let mut replicator = Replicator::new(self, workers, &partly_served, config, now);
         replicator.trim_to_limits(out);
-        for copies in 1..=replicator.copies {
+        for copies in 1..=replicator.copies_for_now {
             for slice in 0..replicator.placement.slices() {
                 if copies == 1 && replicator.is_short(slice, 1) {
                     replicator.add_vital_copy(slice, &[], out);
@@ -54,7 +54,9 @@ impl Placement {
                 replicator.add_vital_copy(*slice, unfit, out);
             }
         }
-        replicator.fill_zones(out);
+        if replicator.copies_for_now == replicator.copies {
+            replicator.fill_zones(out);
+        }
         replicator.top_up();
         self.order_fetches(workers);
         self.count_confined_keys(workers, config, now);
@@ -68,6 +70,8 @@ struct Replicator<'a> {
     now: Duration,
     /// How many copies each key should have.
     copies: usize,
+    /// See [`Placement::copies_for_now`].
+    copies_for_now: usize,
     zones: Zones,
     /// See [`Placement::presume_copies`].
     presumed: Vec<usize>,
@@ -97,6 +101,7 @@ impl<'a> Replicator<'a> {
         let planned_holders = vec![Vec::new(); placement.slices() as usize];
         let expected_back = placement.expected_back(workers, config, now);
         let copies = config.key_copies(placement.slices());
+        let copies_for_now = placement.copies_for_now(copies, workers, config, now).max(LIVE_COPIES_MIN.min(copies));
         let is_expected = |id| placement.is_staying(id, workers) || expected_back.contains(&id);
         let expected = Vec::from_iter(workers.ids().filter(|&id| is_expected(id)));
         let zones = Zones::new(workers, is_expected, copies);
@@ -108,6 +113,7 @@ impl<'a> Replicator<'a> {
             config,
             now,
             copies,
+            copies_for_now,
             zones,
             presumed,
             expected_back,
@@ -224,6 +230,9 @@ impl<'a> Replicator<'a> {
     /// it. The search then goes on until it meets a worker that can. Returns whether a worker was found.
     fn add_copy_in(&mut self, zone: Zone, slice: SliceId, is_vital: bool, out: &mut Outbox) -> bool {
         let planned_holders = &self.planned_holders[slice as usize];
+        // Transient workers are often taken away together.
+        let named = planned_holders.iter().filter(|&&holder| !self.workers[holder].is_transient).count();
+        let wants_named = named < LIVE_COPIES_MIN && named < planned_holders.len() - named;
         let mut seen = Vec::new();
         let mut chosen = None;
         while seen.len() < HOSTS_TRIED_MAX + planned_holders.len()
@@ -237,13 +246,16 @@ impl<'a> Replicator<'a> {
             if planned_holders.contains(&id) || (self.is_full(id) && !is_vital) {
                 continue;
             }
-            if planned_holders.iter().all(|&holder| self.workers[holder].host != self.workers[id].host) {
-                chosen = Some(id);
+            let shares_host = planned_holders.iter().any(|&holder| self.workers[holder].host == self.workers[id].host);
+            let risks = (shares_host, wants_named && self.workers[id].is_transient);
+            if chosen.is_none_or(|(least, _)| risks < least) {
+                chosen = Some((risks, id));
+            }
+            if risks == (false, false) {
                 break;
             }
-            chosen = chosen.or(Some(id));
         }
-        if let Some(id) = chosen {
+        if let Some((_, id)) = chosen {
             self.make_room(id, slice, out);
             self.planned_holders[slice as usize].push(id);
             let disk = &mut self.placement.disks[id.index()];
@@ -345,7 +357,7 @@ impl<'a> Replicator<'a> {
         let expected = self.workers.ids().filter(|&id| self.is_expected(id));
         let cores: usize = expected.map(|id| self.workers[id].cores as usize).sum();
         let slices = self.planned_holders.len();
-        let copies = self.copies * slices - self.presumed.iter().sum::<usize>();
+        let copies = (self.copies * slices - self.presumed.iter().sum::<usize>()).min(self.copies_for_now * slices);
         let mut parts = BTreeMap::<Zone, Vec<_>>::new();
         for id in self.workers.ids().filter(|&id| self.is_staying(id) && !self.is_stuck(id)) {
             let reach = self.reaches.get(&id).map_or(slices, |&reach| reach as usize);

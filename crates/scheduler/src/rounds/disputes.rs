@@ -13,6 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tutti_protocol::{SliceId, Tag, TaskId, TaskSet};
 
+use super::accusations::Accusation;
 use super::{Effect, Phase, ProvingBatch};
 use crate::Note;
 use crate::workers::{Author, WorkerId};
@@ -203,18 +204,17 @@ impl ProvingBatch {
         }
     }
 
-    /// Once the proof has verified, convicts each worker whose reply differs from the one in the proof, or that refused
-    /// a slice.
-    pub(super) fn convict_wrong_authors(&mut self) {
-        for unused in &self.unused_replies {
-            let (state, task) = (&self.slices[unused.slice as usize], &self.table[unused.task]);
-            let is_comparable = unused.tag == state.tag(task) && !state.summed.contains(unused.task);
-            if is_comparable && unused.reply != state.replies[unused.task.index()] {
-                let reason = format!("its reply {} for slice {} was wrong", task.name, unused.slice);
-                self.effects.push(Effect::Convict(unused.author, reason));
-            }
-        }
-        self.convict_false_refusers(true);
+    /// Accuses each worker whose reply differs from the one that the batch has.
+    pub(super) fn accusations_of_replies(&self) -> impl Iterator<Item = Accusation> {
+        self.unused_replies.iter().filter_map(|&UnusedReply { author, slice, task, tag, ref reply }| {
+            let (state, name) = (&self.slices[slice as usize], self.table[task].name);
+            let is_comparable = tag == state.tag(&self.table[task]) && !state.summed.contains(task);
+            (is_comparable && *reply != state.replies[task.index()]).then(|| Accusation {
+                author,
+                reason: format!("its reply {name} for slice {slice} was wrong"),
+                evidence: Vec::from_iter(self.table.summable().contains(task).then_some(slice)),
+            })
+        })
     }
 
     pub(super) fn keep_unused_reply(&mut self, author: Author, slice: SliceId, task: TaskId, reply: Bytes) {

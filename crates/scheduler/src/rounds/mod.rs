@@ -14,6 +14,7 @@
 //!
 //! This module does not choose which worker runs a task: `balancing` does.
 
+mod accusations;
 mod crashers;
 mod cross_check;
 mod disputes;
@@ -35,6 +36,7 @@ use tutti_protocol::{
     TaskTable, Verdict,
 };
 
+use self::accusations::Accusation;
 use self::disputes::{FailedTry, UnusedReply};
 use self::findings::Inquiry;
 pub(crate) use self::inquiry::Ending;
@@ -78,6 +80,10 @@ pub(crate) struct ProvingBatch {
     pub is_stranded: bool,
     /// Whether, at the last plan, its round was forecast to end within the time of its longest task.
     pub is_round_ending: bool,
+    /// Whether, at the last plan, other batches pressed for the cores that it would waste in ending sooner.
+    pub is_crowded: bool,
+    /// The zones that it leaves to a larger batch, since their round trips would cost it more than their cores save.
+    pub slow_zones: Vec<Arc<str>>,
     /// When its tasks are next planned, unless it is one of the most urgent batches. A new round is planned at once.
     pub plan_at: Duration,
     /// When the inputs that have been sent for it should all have arrived.
@@ -103,6 +109,8 @@ pub(crate) struct ProvingBatch {
     unused_replies: Vec<UnusedReply>,
     /// The sums that it has taken, kept to show who sent a wrong one.
     sums: Vec<(Author, Sum)>,
+    /// Those that the last call to the combiner will settle.
+    accusations: Vec<Accusation>,
     /// Whether a replay has drawn different challenges.
     was_rewound: bool,
     /// Whether it has dropped the replies of a convicted worker.
@@ -353,8 +361,8 @@ impl ProvingBatch {
                 self.open_round(self.round + 1, now);
             }
             Verdict::Proven(proof) => {
-                self.convict_wrong_authors();
-                self.convict_author_of_wrong_sum();
+                self.convict_accused();
+                self.convict_false_refusers(true);
                 self.stop_checks(|_| true);
                 self.effects.push(Effect::Ended(Outcome::Proof(proof)));
             }
@@ -395,7 +403,9 @@ impl ProvingBatch {
         self.early_replies.clear();
         self.phase = Phase::Combining { since: now };
         let replies = self.slices.iter().map(|slice| slice.replies.clone()).collect();
-        let combine = Action::Combine { job: self.job, id, attempt: self.attempt, round: self.round, replies };
+        let evidence = if self.round + 1 == self.table.rounds().len() { self.accuse() } else { Vec::new() };
+        let combine =
+            Action::Combine { job: self.job, id, attempt: self.attempt, round: self.round, replies, evidence };
         self.effects.push(Effect::Act(combine));
     }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use tutti_protocol::{SliceId, Sum, Tag, TaskId, first_of_sum, in_sum};
 
+use super::accusations::Accusation;
 use super::{Effect, ProvingBatch, Sender};
 
 impl ProvingBatch {
@@ -70,17 +71,16 @@ impl ProvingBatch {
         self.table.add(&parts)
     }
 
-    /// If the proof failed, and has verified without some sums though no slice was at fault, then a sum was wrong.
+    /// If the proof failed, and verifies without some sums though no slice was at fault, then a sum was wrong.
     /// This finds it, which takes a square root for each reply that is looked at.
-    pub(super) fn convict_author_of_wrong_sum(&mut self) {
+    pub(super) fn accusation_of_sum(&self) -> Option<Accusation> {
         if self.slices.iter().all(|slice| !slice.is_itemised) || !self.disputed.is_empty() {
-            return;
+            return None;
         }
         let is_wrong = |sum: &Sum| self.right_reply_for(sum).is_some_and(|right| right != sum.reply);
-        if let Some((author, sum)) = self.sums.iter().find(|(_, sum)| self.is_current(sum) && is_wrong(sum)) {
-            let reason = format!("its sum of {} for {} slices was wrong", self.table[sum.task].name, sum.slices.len());
-            self.effects.push(Effect::Convict(*author, reason));
-        }
+        let (author, sum) = self.sums.iter().find(|(_, sum)| self.is_current(sum) && is_wrong(sum))?;
+        let reason = format!("its sum of {} for {} slices was wrong", self.table[sum.task].name, sum.slices.len());
+        Some(Accusation { author: *author, reason, evidence: sum.slices.clone() })
     }
 
     fn is_current(&self, sum: &Sum) -> bool {
@@ -94,8 +94,8 @@ mod tests {
     use tutti_protocol::{JobId, NamedKeys, RunId, Task, TaskId, TaskSet, TaskTable, Verdict};
 
     use super::*;
-    use crate::Workload;
     use crate::workers::WorkerId;
+    use crate::{Action, Workload};
 
     const JOB: JobId = JobId(1);
     const TASK: TaskId = TaskId(0);
@@ -179,17 +179,26 @@ mod tests {
 
     /// The proof depends only on the sum of the replies, which is 3 both times.
     #[test]
-    #[should_panic(expected = "known issue: errors that cancel convict a sound worker")]
     fn a_liar_whose_errors_cancel_gets_no_sound_worker_convicted() {
-        let (mut batch, now) = (batch_of(1, 2), Duration::ZERO);
         let [sound, mut liar] = [sender(), sender()];
         liar.author.worker = WorkerId(1);
-        for (sender, replies) in [(&liar, [2, 1]), (&sound, [1, 2])] {
-            (0..).zip(replies).for_each(|(slice, byte)| batch.on_reply(slice, TASK, vec![byte].into(), sender, now));
-        }
-        batch.on_verdict(1, Verdict::Proven("p".into()), now);
-        let convicts_sound = |effect: &Effect| matches!(effect, Effect::Convict(author, _) if *author == sound.author);
-        assert!(!batch.effects.iter().any(convicts_sound), "known issue: errors that cancel convict a sound worker");
+        let convicted = |in_proof: (&Sender, [u8; 2]), other: (&Sender, [u8; 2])| {
+            let (mut batch, now) = (batch_of(1, 2), Duration::ZERO);
+            for (sender, slice, byte) in
+                [(in_proof.0, 0, in_proof.1[0]), (other.0, 0, other.1[0]), (in_proof.0, 1, in_proof.1[1])]
+            {
+                batch.on_reply(slice, TASK, vec![byte].into(), sender, now);
+            }
+            let Some(Effect::Act(Action::Combine { replies, mut evidence, .. })) = batch.effects.pop() else {
+                panic!("the round has all its replies")
+            };
+            evidence.retain(|slices| slices.iter().any(|&it| replies[it as usize][0][0] != [1, 2][it as usize]));
+            batch.on_unsound_evidence(1, &evidence);
+            batch.on_verdict(1, Verdict::Proven("p".into()), now);
+            batch.effects.iter().find_map(|it| if let Effect::Convict(author, _) = it { Some(*author) } else { None })
+        };
+        assert_eq!(convicted((&liar, [2, 1]), (&sound, [1, 2])), None);
+        assert_eq!(convicted((&sound, [1, 2]), (&liar, [2, 1])), Some(liar.author));
     }
 
     #[test]

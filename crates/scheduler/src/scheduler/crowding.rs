@@ -1,37 +1,72 @@
-//! Whether the fleet serves its most urgent batch as soon as it can, or gets as much done as it can.
+//! Whether a batch ends as soon as it can, or takes as few cores as it can.
 //!
 //! The first costs cores: they help one task at a loss, wait for a challenge, and repeat a late worker's tasks. That is free
-//! while nothing else presses. A *crowded* fleet cannot afford it: journal/slowest-batches.md.
+//! while no other batch presses behind it. A *crowded* batch cannot afford it: journal/slowest-batches.md.
+
+use std::collections::BTreeSet;
 
 use tutti_protocol::Order;
 
 use super::Scheduler;
+use super::capacity::sealed_and_proven_sizes;
 use crate::queue::Queue;
 use crate::rounds::ProvingBatch;
 use crate::workers::Health;
 
 impl Scheduler {
-    /// Tells the workers if the fleet has become crowded, or has ceased to be.
+    /// Decides which batches are crowded, and tells the workers if that has changed.
     pub(super) fn update_crowding(&mut self) {
-        let is_crowded = self.do_batches_press();
-        if std::mem::replace(&mut self.is_crowded, is_crowded) != is_crowded {
+        let crowded = self.count_crowded();
+        let jobs = BTreeSet::from_iter(&self.batches_sent[..crowded]);
+        self.queues.proving_mut().for_each(|batch| batch.is_crowded = jobs.contains(&batch.job));
+        if std::mem::replace(&mut self.crowded_sent, crowded as u32) != self.crowded_sent {
             for worker in self.workers.iter().filter(|worker| worker.health != Health::Gone) {
-                self.out.send(worker, Order::Crowded(is_crowded));
+                self.out.send(worker, Order::Crowded(self.crowded_sent));
             }
         }
     }
 
-    /// Whether sealed batches with deadlines wait for each other: behind one that is late, or else in several queues.
-    fn do_batches_press(&self) -> bool {
-        let queues = self.queues.iter().filter(|queue| pressing(queue).next().is_some());
-        let batches = || queues.clone().flat_map(pressing);
-        if queues.clone().any(|queue| queue.is_late(self.now)) {
-            return batches().count() > 1;
+    /// How many of the most urgent batches have another pressing behind them.
+    fn count_crowded(&self) -> usize {
+        let jobs = BTreeSet::from_iter(self.queues.iter().flat_map(pressing).map(|batch| batch.job));
+        if !jobs.is_empty() && self.is_saturated() {
+            self.batches_sent.len().saturating_sub(1)
+        } else if jobs.len() > 1 && self.do_batches_press() {
+            self.batches_sent.iter().rposition(|job| jobs.contains(job)).unwrap_or(0)
+        } else {
+            0
         }
-        queues.clone().count() > 1 && queues.clone().all(|queue| self.has_time_to_spare(queue))
     }
 
-    /// A crowded fleet may give a slice only one core, so the deadline must allow for that.
+    /// Whether the cadences take nearly all the cores. Then even an open batch presses: what it does not do now makes it late.
+    fn is_saturated(&self) -> bool {
+        self.share_in_use() > self.config.tuning.crowded_load && self.queues.iter().all(|it| self.has_time_to_spare(it))
+    }
+
+    /// Whether the sealed batches wait for each other: behind one that is late, or else in several queues.
+    fn do_batches_press(&self) -> bool {
+        let queues = self.queues.iter().filter(|queue| pressing(queue).next().is_some());
+        queues.clone().any(|queue| queue.is_late(self.now))
+            || (queues.clone().count() > 1 && queues.clone().all(|queue| self.has_time_to_spare(queue)))
+    }
+
+    /// The share of the usable cores that the queues take, if each has a batch like its recent ones in each cadence.
+    fn share_in_use(&self) -> f32 {
+        let cores_for = |queue: &Queue| {
+            let set = queue.current_set();
+            let (costs, pace) = (self.key_sets.costs(set)?, self.workers.typical_pace(self.key_sets[set].keys.srs)?);
+            let slices = sealed_and_proven_sizes(queue).max()?.min(costs.slices());
+            queue
+                .settings
+                .deadline
+                .and(Some(costs.batch(slices as usize) * pace / queue.settings.cadence.as_secs_f32()))
+        };
+        let usable = self.workers.live_ids().filter(|&id| !self.workers.is_in_slow_zone(id));
+        let cores: u32 = usable.map(|id| self.workers[id].cores).sum();
+        self.queues.iter().filter_map(cores_for).sum::<f32>() / cores.max(1) as f32
+    }
+
+    /// A slice of a crowded batch may get only one core, so the deadline must allow for that.
     fn has_time_to_spare(&self, queue: &Queue) -> bool {
         pressing(queue).all(|batch| Some(self.slice_time(batch)) < queue.settings.deadline)
     }

@@ -109,6 +109,13 @@ impl Scheduler {
         // outlived its sender.
         if self.now > self.began_at + self.config.tuning.down_after {
             self.workers.require_answer(id, self.now, &mut self.out);
+        } else if !self.workers[id].zone.is_empty() {
+            // The last leader may have given way because its zone is slow. That must show before this worker is sent inputs.
+            if self.startup == Startup::Listening {
+                self.workers.sample(id, self.now, &mut self.out)
+            } else {
+                self.workers.require_answer(id, self.now, &mut self.out)
+            }
         }
         for placement in self.key_sets.placements.values_mut() {
             let held = inventory.keys.iter().find(|keys| keys.srs == placement.srs);
@@ -122,8 +129,8 @@ impl Scheduler {
         }
         self.send_batches();
         self.out.send(&self.workers[id], Order::Batches(self.batches_sent.clone()));
-        if self.is_crowded {
-            self.out.send(&self.workers[id], Order::Crowded(true));
+        if self.crowded_sent > 0 {
+            self.out.send(&self.workers[id], Order::Crowded(self.crowded_sent));
         }
         if self.expected_sent.is_some() {
             self.out.send(&self.workers[id], Order::Expect(self.expected_sent));

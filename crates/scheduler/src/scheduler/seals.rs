@@ -41,7 +41,7 @@ enum Wait {
     EarlierIds,
     /// For quiet workers to answer their probes.
     RollCall,
-    /// For workers that are on their way.
+    /// For workers that are on their way, or their keys.
     Connecting,
 }
 
@@ -136,9 +136,10 @@ impl Scheduler {
         }
         let Err(refused) = survey.admission_at(queue.name(), set, size) else { return Decision::Save };
         let are_workers_coming = match refused.why {
-            Shortage::Connecting { .. } => true,
+            // A key that has lost its last holder is fetched at once.
+            Shortage::Connecting { .. } | Shortage::Keys { .. } => true,
             // Only a moment after it joins does a worker answer its first probe, and say which keys it holds.
-            Shortage::Workers { .. } | Shortage::Keys { .. } | Shortage::Room { .. } => wait == Wait::Connecting,
+            Shortage::Workers { .. } | Shortage::Room { .. } => wait == Wait::Connecting,
             Shortage::Backlog { .. } => false,
         };
         if are_workers_coming && may_wait_for(Wait::Connecting) {

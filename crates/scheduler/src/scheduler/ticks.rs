@@ -61,6 +61,7 @@ impl Scheduler {
     fn discount_delay(&mut self, delay: Duration) {
         if delay > self.tick_gap() {
             self.workers.discount_leader_delay(delay, self.now);
+            self.behind_until = self.now + delay;
         }
     }
 
@@ -133,7 +134,7 @@ impl Scheduler {
     }
 
     pub(super) fn activity(&self) -> Activity {
-        let of_sealed = if self.is_crowded { Activity::Crowded } else { Activity::Proving };
+        let of_sealed = if self.crowded_sent > 0 { Activity::Crowded } else { Activity::Proving };
         let of_batches = self.queues.proving().map(|it| if it.is_open { Activity::Filling } else { of_sealed });
         // An upload's byte budget counts from its start, even if no input is whole for a long time.
         of_batches

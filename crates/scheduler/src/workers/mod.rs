@@ -6,6 +6,7 @@ mod detector;
 mod flapping;
 mod slow_zones;
 mod speed;
+mod sweeps;
 mod worker;
 
 use std::collections::{BTreeMap, HashMap};
@@ -20,9 +21,10 @@ pub(crate) use self::crashing::Control;
 use self::departures::Offenders;
 pub(crate) use self::detector::{Activity, TimeScale};
 use self::detector::{Contact, RoundTrips};
-use self::slow_zones::Zone;
+use self::slow_zones::{AnswerTimes, Zone};
 use self::speed::PACE_RANGE;
 pub(crate) use self::speed::Pace;
+use self::sweeps::Sweeps;
 use self::worker::Quarantine;
 pub(crate) use self::worker::{Health, Offence, Running, Worker};
 use crate::event::Outbox;
@@ -61,12 +63,11 @@ pub(crate) struct Workers {
     by_link: FxHashMap<LinkId, WorkerId>,
     offenders: Offenders,
     round_trips: RoundTrips,
+    sweeps: Sweeps,
     /// As of the last plan, the nearest first. Empty while no worker is slow to answer.
     zones: Vec<Zone>,
-    /// The zones that are given no new work.
-    slow_zones: Vec<Arc<str>>,
-    /// See [`Workers::find_slow_zones`].
-    round_work: Duration,
+    /// The zones that are left out of every batch. The scheduler keeps it up to date.
+    pub slow_zones: Vec<Arc<str>>,
     /// By SRS: the median of the usual paces.
     typical_paces: BTreeMap<SrsId, f32>,
     /// What the failure detector goes by. The scheduler keeps it up to date.
@@ -157,6 +158,7 @@ impl Workers {
         }
         worker.health = Health::Responsive;
         worker.contact = Contact::new(now);
+        worker.answer_times = AnswerTimes::default();
         worker.running = None;
         worker.problems.clear();
         worker.is_draining |= inventory.is_draining;
@@ -224,6 +226,7 @@ impl Workers {
 
     /// A batch has ended. So each worker has a new budget of probes, and none has stopped the queue by flapping.
     pub fn on_batch_ended(&mut self) {
+        self.sweeps.count = 0;
         for worker in &mut self.list {
             worker.contact.probes = 0;
             if worker.abandoned.is_empty() && worker.is_alive() {

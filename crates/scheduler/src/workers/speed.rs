@@ -46,7 +46,8 @@ impl Workers {
     pub fn observe(&mut self, id: WorkerId, srs: SrsId, cost: f32, seconds: f32, tuning: &Tuning) -> f32 {
         self.typical_paces.entry(srs).or_insert(in_range(seconds / cost));
         let before = self.pace(id, srs);
-        self[id].paces.insert(srs, before.after(cost, seconds, tuning));
+        let after = before.after(cost, seconds, self[id].cores, tuning);
+        self[id].paces.insert(srs, after);
         seconds / (cost * before.recent)
     }
 
@@ -86,11 +87,11 @@ impl Pace {
     }
 
     /// The pace once a task of this cost has taken this long.
-    pub fn after(self, cost: f32, seconds: f32, tuning: &Tuning) -> Pace {
+    pub fn after(self, cost: f32, seconds: f32, cores: u32, tuning: &Tuning) -> Pace {
         let expected = cost * self.recent;
         let seconds = seconds.clamp(expected / TIME_RATIO_MAX, expected * TIME_RATIO_MAX);
         let averaged = |pace, past_cost| in_range(average(pace, past_cost, cost, seconds));
-        let recent = averaged(self.recent, tuning.recent_pace_tasks);
+        let recent = averaged(self.recent, recent_cost(cores, tuning));
         Pace { recent, usual: averaged(self.usual, tuning.usual_pace_tasks), is_fresh: true }
     }
 
@@ -99,6 +100,11 @@ impl Pace {
     pub fn while_running(self, cost: f32, seconds: f32, tuning: &Tuning) -> f32 {
         self.recent.max(average(self.recent, tuning.recent_pace_tasks, cost, seconds))
     }
+}
+
+/// The work that a recent pace is averaged over. Many cores end several tasks in each task's time, which all tell the same.
+fn recent_cost(cores: u32, tuning: &Tuning) -> f32 {
+    tuning.recent_pace_tasks * (cores as f32 / 2.0).clamp(1.0, 4.0)
 }
 
 /// The pace over `past_cost` of work at `pace`, and then `cost` more that took `seconds`.

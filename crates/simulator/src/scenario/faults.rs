@@ -53,10 +53,10 @@ pub enum Fault {
     Replace { target: Target, departure: Departure, down: Duration },
     /// This many new workers start, beyond those that the leader expects.
     Join { workers: u32 },
-    /// A zone's workers lose power, or if `is_cut` only their network. If `has_leader`, the leader is lost with them.
+    /// A zone's machines lose power, or if `is_cut` only their network. If `has_leader`, the leader is lost with them.
     LoseZone { zone: &'static str, length: Duration, is_cut: bool, has_leader: bool },
-    /// The leader reaches a zone's workers only by this path.
-    SlowZone { zone: &'static str, length: Duration, path: SlowPath },
+    /// A zone reaches the others only by this path. If `has_leader`, the present leader's machine is in that zone from now on.
+    SlowZone { zone: &'static str, length: Duration, path: SlowPath, has_leader: bool },
     /// The leader dies, and restarts after `down`.
     KillLeader { down: Duration },
     /// The leader is frozen, and wakes believing that it still leads.

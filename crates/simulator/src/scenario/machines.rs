@@ -2,6 +2,12 @@
 
 use std::time::Duration;
 
+use rand::Rng;
+
+/// Linux sends a lost packet again after a round trip and this. Each further loss doubles the wait.
+const RETRANSMISSION_MIN: Duration = Duration::from_millis(200);
+const RETRANSMISSIONS_MAX: u32 = 6;
+
 /// What the workers run on.
 #[derive(Clone, Copy, Debug)]
 pub struct Machines {
@@ -21,6 +27,8 @@ pub struct Machines {
     pub noisy_spell: Duration,
     /// How far the true cost of each kind of work is from its nominal cost, as a factor either way.
     pub cost_error: f64,
+    /// How many times as long an MSM takes away from its slice's home, which alone has the key's shifted copies.
+    pub away_slowness: f64,
     /// If the workers share one host's cores, how many it has.
     pub cores: Option<u32>,
     /// How many hosts the workers are dealt over, if not one each.
@@ -62,6 +70,7 @@ impl Machines {
         noisy_share: 0.1,
         noisy_spell: Duration::from_secs(60),
         cost_error: 1.15,
+        away_slowness: 1.0,
         cores: None,
         hosts: None,
         runs_max: 2,
@@ -114,6 +123,8 @@ pub struct LeaderCosts {
     pub action: Duration,
     /// A tick takes this for each slice of each batch in memory.
     pub tick_per_slice: Duration,
+    /// What combining a round takes on other threads, however few slices the batch has.
+    pub round: Duration,
 }
 
 impl LeaderCosts {
@@ -121,7 +132,7 @@ impl LeaderCosts {
     /// slow leader stands for a fleet that many times as large.
     pub fn measured(slowness: u32) -> LeaderCosts {
         let cost = |micros| Duration::from_micros(micros) * slowness;
-        LeaderCosts { event: cost(5), action: cost(1), tick_per_slice: cost(1) }
+        LeaderCosts { event: cost(5), action: cost(1), tick_per_slice: cost(1), round: Duration::ZERO }
     }
 }
 
@@ -132,6 +143,8 @@ pub struct Network {
     pub delay: Duration,
     /// The leader's outgoing bandwidth.
     pub bytes_per_second: f64,
+    /// The longest that a call to the archive takes, unless [`Archiving`] says otherwise.
+    pub archive_round_trip_max: Duration,
     /// The chance, for each message, of being held up, of being repeated, and of overtaking the report before it.
     pub mischief: f64,
     /// The chance that a call to the archive or to a mirror fails, with its write applied now, later, twice or never.
@@ -151,20 +164,26 @@ pub struct Downloads {
     pub store: f64,
 }
 
-/// The way between the leader and a slow zone.
+/// The way between a slow zone and the others.
 #[derive(Clone, Copy, Debug)]
 pub struct SlowPath {
     /// What it adds to each message, either way.
     pub delay: Duration,
     /// The share of packets that it loses.
     pub loss: f64,
-    /// What the leader can send to the whole zone.
+    /// What the leader can send along it in all.
     pub bytes_per_second: f64,
 }
 
 impl SlowPath {
     /// The way between two sound zones.
     pub const SOUND: SlowPath = SlowPath { delay: Duration::from_millis(1), loss: 0.0, bytes_per_second: 1e9 };
+
+    /// What lost packets add to one message.
+    pub(crate) fn retransmissions(&self, rng: &mut impl Rng) -> Duration {
+        let losses = (0..RETRANSMISSIONS_MAX).take_while(|_| rng.random_bool(self.loss)).count();
+        (RETRANSMISSION_MIN + self.delay * 2) * ((1 << losses) - 1)
+    }
 }
 
 impl Default for Network {
@@ -172,6 +191,7 @@ impl Default for Network {
         Network {
             delay: Duration::from_micros(200),
             bytes_per_second: 1e8,
+            archive_round_trip_max: Duration::from_millis(4),
             mischief: 0.0,
             store_errors: 0.0,
             downloads: None,

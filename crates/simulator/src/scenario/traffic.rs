@@ -49,6 +49,16 @@ impl Keys {
         Keys { workload, has_shared_gates: true, ..Keys::even(slices) }
     }
 
+    /// The same with that curve's measured costs. So many of the slices are `plain`, and those are spread evenly.
+    pub fn as_measured(slices: u32, plain: u32) -> Keys {
+        let is_plain = |slice: u32| (slice + 1) * plain / slices > slice * plain / slices;
+        let empty = |slice| if is_plain(slice) { TaskSet::from_iter(model::FIFTH_POWERS) } else { TaskSet::NONE };
+        let mut keys = Keys::on_bls12_381(slices);
+        keys.workload.tasks = model::measured_tasks().into();
+        keys.workload.empty_tasks = (0..slices).map(empty).collect();
+        keys
+    }
+
     /// The nominal cost of a batch, in MSMs of the size that [`Machines`](crate::Machines) states.
     pub fn batch_msms(&self) -> f64 {
         let Workload { tasks, slice_costs, empty_tasks, .. } = &self.workload;
@@ -100,7 +110,9 @@ pub struct Filling {
     pub time: Duration,
     /// How unevenly it fills, from 0 to 1. The gap between two inputs swings by this share either way.
     pub swing: f64,
-    /// The share of its slices whose inputs come only with the seal.
+    /// So many more of its first slices need the whole batch.
+    pub more_heads: u32,
+    /// The share of its slices, the last ones, whose inputs come only with the seal.
     pub late_share: f64,
     /// Whether its upload breaks off.
     pub interruption: Option<Interruption>,

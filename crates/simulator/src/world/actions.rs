@@ -53,7 +53,8 @@ impl World<'_> {
                 self.leading(index).forgotten_at.insert(job, now);
             }
             Action::CombineAhead { .. } | Action::Moved { .. } => {}
-            Action::Combine { job, id, attempt, round, replies } => {
+            // A simulated liar's errors never cancel, so all evidence holds.
+            Action::Combine { job, id, attempt, round, replies, .. } => {
                 let statement = self.loaded(index, job);
                 let verifies = self.scenario.defect != Some(Defect::NoVerification);
                 let verdict = statement.combine(model::with_seed(id, job), round, &replies, verifies);
@@ -61,6 +62,7 @@ impl World<'_> {
                 let is_right = !has_wrong_reply || !self.referee.liars.is_empty();
                 self.referee.require(is_right, "stale work", || format!("nobody lied, and {job:?} is {verdict:?}"));
                 let time = COMBINING_PER_SLICE * statement.slices / statement.table.rounds().len() as u32;
+                let time = time + self.scenario.leader_costs.map_or(Duration::ZERO, |costs| costs.round);
                 self.tell_after(index, time, News::Event(Event::Combined { job, attempt, verdict }));
             }
             Action::Check { job, slice } => {
@@ -103,6 +105,7 @@ impl World<'_> {
                     Note::SliceDone { job, slice, round, .. } => {
                         _ = self.leading(index).complete.insert((RunId { job, slice }, round))
                     }
+                    Note::SlowZone { is_left_out: true, .. } => self.referee.record.zones_left_out.push(self.now),
                     Note::Silent { .. } | Note::Hung { .. } => self.referee.record.alarms += 1,
                     _ => {}
                 }

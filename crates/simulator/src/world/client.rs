@@ -19,6 +19,8 @@ use crate::{Fault, Target};
 
 pub(super) const WATCH_GAP: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(300);
+/// A standby holds an upload until there is a leader, so the upload reaches a new one this soon.
+const LEADER_POLL_GAP: Duration = Duration::from_millis(40);
 pub(super) const ANSWER_DEADLINE: Duration = Duration::from_secs(3);
 
 /// An idle leader must have noticed that a worker is away within this time.
@@ -74,14 +76,17 @@ impl World<'_> {
         }
         self.end_try(batch, Ending::Lost);
         self.break_off(batch, Duration::ZERO);
-        // Any coordinator that believes it leads may get it.
+        // Any coordinator that believes it leads may get it, but for one that was replaced because its zone is slow.
         let is_open = |&index: &usize| {
-            self.coordinators[index].leading.is_some() && self.coordinators[index].frozen_until <= self.now
+            let is_shunned = self.coordinator_in.values().any(|&it| it == index) && self.leader() != Some(index);
+            self.coordinators[index].leading.is_some()
+                && self.coordinators[index].frozen_until <= self.now
+                && !is_shunned
         };
         let leaders: Vec<_> = (0..self.coordinators.len()).filter(is_open).collect();
         let Some(&index) = leaders.choose(&mut self.rng) else {
             self.end_try(batch, Ending::Undelivered);
-            return self.resubmit(batch, RETRY_PAUSE);
+            return self.resubmit(batch, LEADER_POLL_GAP);
         };
         let crate::Batch { queue, is_for_previous_keys, .. } = self.scenario.batches[batch];
         let (name, scheduler) = (model::queue_name(queue), &self.leading(index).scheduler);
@@ -91,9 +96,19 @@ impl World<'_> {
         let keys = model::keys_of(&record.sets[key_set].manifest);
         // A leader cannot split a batch until it has opened the keys.
         if !self.leading(index).open_keys.contains(&keys) {
-            return self.resubmit(batch, RETRY_PAUSE);
+            let is_hidden = self.now < self.hidden_until[keys] || self.coordinators[index].hidden_keys.contains(&keys);
+            return self.resubmit(batch, if is_hidden { RETRY_PAUSE } else { LEADER_POLL_GAP });
         }
         self.open_upload(index, Statement::new(self.scenario, batch, keys, self.age_of(batch)), key_set);
+    }
+
+    /// A coordinator has begun to lead. Clients bring it each batch that another has, and has not acknowledged.
+    pub(super) fn call_clients(&mut self, index: usize) {
+        let others = self.coordinators.iter().enumerate().filter(|&(other, _)| other != index);
+        let jobs = others.filter_map(|(_, it)| it.leading.as_ref()).flat_map(|leading| leading.jobs.keys());
+        for batch in Vec::from_iter(jobs.map(|&job| self.referee.statement(job).index)) {
+            self.resubmit(batch, Duration::ZERO);
+        }
     }
 
     pub(super) fn refuse(&mut self, batch: usize, refused: Refused) {

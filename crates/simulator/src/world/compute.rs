@@ -60,7 +60,9 @@ impl World<'_> {
         let cost = if empty_tasks.contains(work.task) { EMPTY_TASK_MSMS } else { task.cost };
         let cost = cost + set.workload.tasks.cost_without_reuse(work.task.into(), work.computed | empty_tasks);
         let nominal = f64::from(cost * set.workload.slice_costs[slice]);
-        let mut left = nominal * self.cost_error(task) + if is_loading { LOAD_KEY_MSMS } else { 0.0 };
+        let is_away = task.needs_key && !self.process(index).homes.contains(&work.key);
+        let slowness = self.cost_error(task) * if is_away { self.scenario.machines.away_slowness } else { 1.0 };
+        let mut left = nominal * slowness + if is_loading { LOAD_KEY_MSMS } else { 0.0 };
         if work.task == TaskId::WITNESS {
             let Machines { msm, crash_time, witness_time_extra, .. } = self.scenario.machines;
             left = match Input::of(&work.input) {

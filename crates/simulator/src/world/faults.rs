@@ -71,7 +71,7 @@ impl World<'_> {
                 }
             }
             Fault::LoseZone { zone, length, is_cut, has_leader } => self.lose_zone(zone, length, is_cut, has_leader),
-            Fault::SlowZone { zone, length, path } => self.slow_zone(zone, length, path),
+            Fault::SlowZone { zone, length, path, has_leader } => self.slow_zone(zone, length, path, has_leader),
             Fault::KillLeader { down } => {
                 self.last(down);
                 self.leader().into_iter().for_each(|index| self.stop_coordinator(index, down));
@@ -132,13 +132,16 @@ impl World<'_> {
     }
 
     pub(super) fn cut_leader(&mut self, length: Duration, is_frozen: bool) {
-        let Some(index) = self.leader() else { return };
+        self.leader().into_iter().for_each(|index| self.cut_coordinator(index, length, is_frozen));
+    }
+
+    pub(super) fn cut_coordinator(&mut self, index: usize, length: Duration, is_frozen: bool) {
         let until = self.last(length);
         raise(&mut self.storage.paths.lock().ends[index].unreachable_until, Some(self.began + until));
         raise(&mut self.storage.troubled_until, until);
         if is_frozen {
             raise(&mut self.coordinators[index].frozen_until, until);
-            raise(&mut self.leading(index).idle_since, until);
+            self.coordinators[index].leading.iter_mut().for_each(|leading| raise(&mut leading.idle_since, until));
             self.calendar.push(until, Step::CallWorkers);
             if length > ANSWER_DEADLINE {
                 self.restart_uploads_to(index, ANSWER_DEADLINE);

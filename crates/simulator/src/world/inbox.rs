@@ -61,7 +61,8 @@ impl World<'_> {
 
     /// Keeps a leader busy for the time that an event and its actions take.
     pub(super) fn charge(&mut self, index: usize, is_tick: bool, actions: &[Action]) {
-        let (Some(LeaderCosts { event, action, tick_per_slice }), now) = (self.scenario.leader_costs, self.now) else {
+        let (Some(LeaderCosts { event, action, tick_per_slice, .. }), now) = (self.scenario.leader_costs, self.now)
+        else {
             return;
         };
         let mut cost = event + action * actions.len() as u32;

@@ -94,6 +94,9 @@ impl World<'_> {
             ended,
         });
         (self.workers[worker as usize].link, self.workers[worker as usize].epoch) = (Some(link), epoch);
+        // The leader's call must first have come to the worker.
+        let called_at = self.cross_zones(link, self.now, zero, 0);
+        self.links[link].up_by = self.cross_zones(link, called_at, zero, 0);
         let host = self.scenario.machines.hosts.map_or(worker, |hosts| worker % hosts);
         let name = self.workers[worker as usize].name(worker);
         let is_transient = worker < self.scenario.transient_workers;
@@ -181,7 +184,7 @@ impl World<'_> {
         let written = self.now.max(self.leading(self.links[link].coordinator).inbox.busy_until);
         self.sent_by = self.sent_by.max(written) + sending;
         let sent = if bytes > 100 { self.sent_by } else { written };
-        let sent = self.cross_zones(worker, sent, down_by, bytes - 100);
+        let sent = self.cross_zones(link, sent, down_by, bytes - 100);
         for _ in 0..1 + u32::from(self.is_mischief()) {
             let at = self.links[link].down_by.max(sent + self.delay() + self.scheduling_delay());
             self.links[link].down_by = at;
@@ -293,8 +296,8 @@ impl World<'_> {
     }
 
     fn send_up(&mut self, link: usize, event: Event, job: Option<JobId>) {
-        let Link { worker, up_by, .. } = self.links[link];
-        let at = up_by.max(self.cross_zones(worker, self.now, up_by, 0) + self.delay());
+        let up_by = self.links[link].up_by;
+        let at = up_by.max(self.cross_zones(link, self.now, up_by, 0) + self.delay());
         self.links[link].up_by = at;
         self.links[link].up.push_back((event, job));
         self.calendar.push(at, Step::Up(link));

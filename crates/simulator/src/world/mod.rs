@@ -121,6 +121,8 @@ pub struct World<'a> {
     /// When the leader's network card will have sent what it has been given.
     sent_by: Duration,
     slow_zones: BTreeMap<&'static str, zones::SlowZone>,
+    /// By zone: the coordinator that a fault has shown to be there.
+    coordinator_in: BTreeMap<&'static str, usize>,
     /// How many keys are on their way from the key store, and when that was counted.
     downloads: (usize, Duration),
     /// The slices of the first set whose keys no worker has fetched yet.
@@ -194,6 +196,7 @@ impl<'a> World<'a> {
             links: Vec::new(),
             sent_by: Duration::ZERO,
             slow_zones: BTreeMap::new(),
+            coordinator_in: BTreeMap::new(),
             downloads: (0, Duration::ZERO),
             unserved: (0..scenario.keys[0].workload.slices()).collect(),
             publications: BTreeMap::new(),

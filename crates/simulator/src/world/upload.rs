@@ -16,13 +16,15 @@ use crate::model::{self, Statement};
 
 /// No worker may keep its work on a batch for longer than this after its leader has forgotten the batch.
 const LEFTOVER_TIME_MAX: Duration = Duration::from_secs(16);
+/// A client writes a batch in about this many parts at most, so a large batch's inputs come several at a time.
+const PARTS_MAX: u32 = 256;
 
 /// A client's connection to a leader, until the scheduler answers the seal.
 #[derive(Clone, Copy)]
 pub(super) struct Upload {
     coordinator: usize,
     job: JobId,
-    /// The first slice whose input has not been sent, leaving aside slice 0.
+    /// The first slice whose input has not been sent, leaving aside those that need the whole batch.
     next_slice: SliceId,
 }
 
@@ -31,7 +33,8 @@ impl World<'_> {
         let (job, Statement { index: batch, queue, keys, .. }) = (JobId(self.rng.random()), statement.clone());
         self.referee.opened(job, statement);
         self.begin_try(batch, index, job);
-        self.uploads.insert(batch, Upload { coordinator: index, job, next_slice: 1 });
+        let next_slice = 1 + self.scenario.batches[batch].filling.unwrap_or_default().more_heads;
+        self.uploads.insert(batch, Upload { coordinator: index, job, next_slice });
         let was_streamed = self.scenario.batches[batch].filling.is_some();
         let open_job = Job { queue, key_set, is_open: true, is_empty: true, was_streamed, ..Job::default() };
         self.leading(index).jobs.insert(job, open_job);
@@ -67,7 +70,8 @@ impl World<'_> {
             self.begin_counting_bytes(index, job);
             self.handle(index, Event::Inputs { job, inputs });
         }
-        self.tell_after(index, self.ready_after(&statement, next_slice) - age, News::Upload(job));
+        let part_end = (next_slice + statement.slices / PARTS_MAX).min(statement.slices);
+        self.tell_after(index, self.ready_after(&statement, part_end) - age, News::Upload(job));
     }
 
     pub(super) fn interrupt(&mut self, batch: usize, interruption: Interruption) {
@@ -219,8 +223,9 @@ impl World<'_> {
     /// How long after a batch's first submission a slice's input is ready.
     fn ready_after(&self, statement: &Statement, slice: SliceId) -> Duration {
         let Some(filling) = self.scenario.batches[statement.index].filling else { return Duration::ZERO };
-        let filled = f64::from(slice) / (f64::from(statement.slices) * (1.0 - filling.late_share));
-        if slice == 0 || filled >= 1.0 {
+        let heads = f64::from(filling.more_heads);
+        let filled = (f64::from(slice) - heads) / (f64::from(statement.slices) * (1.0 - filling.late_share) - heads);
+        if slice <= filling.more_heads || filled >= 1.0 {
             return filling.time;
         }
         // The traffic rises and falls twice, from a point that differs for each batch.

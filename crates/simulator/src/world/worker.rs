@@ -75,6 +75,8 @@ pub(super) struct Process {
     pub memory: Vec<Rc<()>>,
     /// The keys in memory, the last one used at the back.
     pub keys: VecDeque<KeyId>,
+    /// The slices that it was last told to be the home of.
+    pub homes: BTreeSet<KeyId>,
     /// The tasks that are running, by number.
     pub tasks: BTreeMap<u64, Computing>,
     /// The MSMs that it has finished and not been told to drop, each with the number of challenges that it needed.
@@ -174,6 +176,7 @@ impl World<'_> {
             has_lied: false,
             memory: self.scenario.keys.iter().map(|_| Rc::default()).collect(),
             keys: VecDeque::new(),
+            homes: BTreeSet::new(),
             tasks: BTreeMap::new(),
             finished: BTreeSet::new(),
             last_done: None,
@@ -347,6 +350,10 @@ impl World<'_> {
                 sets.iter().all(|keys| model::keys_of(&keys.manifest) != self.referee.statement(run.job).keys)
             }),
             Order::Discard(discarded) => process.forget(|run| run == *discarded),
+            Order::Keys { srs, home_slices, .. } => {
+                process.homes.retain(|key| key.srs != *srs);
+                process.homes.extend(home_slices.iter().map(|&slice| KeyId { srs: *srs, slice }));
+            }
             Order::Expect(job) => process.expected = *job,
             Order::Reset | Order::Restart => {
                 process.forget(|_| true);

@@ -2,15 +2,12 @@
 
 use std::time::Duration;
 
-use rand::Rng;
-
 use super::World;
+use super::faults::raise;
+use super::links::Link;
 use crate::{Fault, SlowPath, Target};
 
 const PACKET_BYTES: f64 = 1460.0;
-/// Linux sends a lost packet again after a round trip and this. Each further loss doubles the wait.
-const RETRANSMISSION_MIN: Duration = Duration::from_millis(200);
-const RETRANSMISSIONS_MAX: u32 = 6;
 
 pub(super) struct SlowZone {
     path: SlowPath,
@@ -31,27 +28,43 @@ impl World<'_> {
             let kill = Fault::Kill { target, down: length, loses_disk: false, is_quiet: true };
             self.strike(if is_cut { Fault::Cut { target, length } } else { kill });
         }
-        if has_leader {
-            self.strike(if is_cut { Fault::PauseLeader { length } } else { Fault::KillLeader { down: length } });
+        let leader = self.leader().filter(|_| has_leader);
+        for index in leader.into_iter().chain(self.coordinator_in.get(zone).copied().filter(|&it| Some(it) != leader)) {
+            if is_cut {
+                self.cut_coordinator(index, length, true);
+            } else {
+                self.last(length);
+                self.stop_coordinator(index, length);
+            }
         }
     }
 
-    pub(super) fn slow_zone(&mut self, zone: &'static str, length: Duration, path: SlowPath) {
+    pub(super) fn slow_zone(&mut self, zone: &'static str, length: Duration, path: SlowPath, has_leader: bool) {
         let until = self.last(length);
         self.slow_zones.insert(zone, SlowZone { path, until, sent_by: self.now });
+        if let Some(leader) = self.leader().filter(|_| has_leader) {
+            self.coordinator_in.insert(zone, leader);
+        }
+        if let Some(&index) = self.coordinator_in.get(zone) {
+            self.storage.paths.lock().ends[index].slow_path = Some((path, self.began + until));
+            raise(&mut self.storage.troubled_until, until);
+        }
     }
 
-    /// When a message that is `sent` to or from a worker has crossed the path to its zone. Its connection is busy until
+    /// When a message that is `sent` on a link has crossed from one zone to the other. Its connection is busy until
     /// `free_at`, and it has an input of `input_bytes`.
     pub(super) fn cross_zones(
         &mut self,
-        worker: u32,
+        link: usize,
         sent: Duration,
         free_at: Duration,
         input_bytes: usize,
     ) -> Duration {
-        let (name, now) = (self.zone_of(worker), self.now);
-        let Some(zone) = self.slow_zones.get_mut(name).filter(|zone| now < zone.until) else { return sent };
+        let (Link { worker, coordinator, .. }, now) = (&self.links[link], self.now);
+        let own = self.zone_of(*worker);
+        let is_crossed = |name: &str| (name == own) != (self.coordinator_in.get(name) == Some(coordinator));
+        let crossed = self.slow_zones.iter_mut().find(|(name, zone)| now < zone.until && is_crossed(name));
+        let Some((_, zone)) = crossed else { return sent };
         let SlowPath { delay, loss, bytes_per_second } = zone.path;
         let mut arrival = sent + delay;
         if input_bytes > 0 {
@@ -60,7 +73,6 @@ impl World<'_> {
             let round_trips = input_bytes as f64 / PACKET_BYTES * (loss / 1.5).sqrt();
             arrival = (zone.sent_by + delay).max(arrival.max(free_at) + (delay * 2).mul_f64(round_trips));
         }
-        let losses = (0..RETRANSMISSIONS_MAX).take_while(|_| self.rng.random_bool(loss)).count();
-        (arrival + (RETRANSMISSION_MIN + delay * 2) * ((1 << losses) - 1)).min(zone.until.max(sent))
+        (arrival + zone.path.retransmissions(&mut self.rng)).min(zone.until.max(sent))
     }
 }

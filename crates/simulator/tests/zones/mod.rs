@@ -4,9 +4,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rayon::prelude::*;
-use tutti_simulator::slots::{self, Slots};
+use tutti_simulator::slots::{self, Circuit, Faults, Slots};
 use tutti_simulator::target::{Fleet, GIGABIT};
-use tutti_simulator::{Downloads, Fault, SlowPath, Target, run};
+use tutti_simulator::{Downloads, Fault, Machines, Scenario, SlowPath, Target, run};
 
 use crate::common::{seconds, with};
 
@@ -102,43 +102,79 @@ fn a_new_machine_with_a_full_disk_delays_no_batch() {
 }
 
 /// The longest wait of the largest of sixteen rollups, and of any other. Nothing may be refused.
-fn longest_waits_without_the_leaders_zone(core_seconds: f64) -> (f64, f64) {
-    let load = Slots { fleet: Fleet::of(24).steady().with_batch_cost(core_seconds), before_peak: 2 };
-    let scenario = load.with_every_fault(0);
+fn longest_waits(load: Slots, seed: u64, faults: Faults) -> (f64, f64) {
+    let scenario = load.scenario(seed, faults);
     let record = run(&scenario).unwrap();
-    assert_eq!((record.refusals, record.terms), (0, 3), "with {core_seconds} core-seconds");
+    assert_eq!(record.refusals, 0, "seed {seed} of {load:?}");
     let longest =
         |queues: Range<usize>| queues.flat_map(|queue| slots::waits(&scenario, &record, queue)).fold(0.0, f64::max);
     (longest(0..1), longest(1..16))
 }
 
-/// Two zones can keep up with the peak on the quicker cores, and not on the slower ones.
+/// The target: 72 machines, and the leader's zone turns slow at the peak, and is then lost.
+#[test]
+fn sixteen_rollups_lose_the_leaders_zone_and_keep_every_wait_within_ten_seconds() {
+    (100..104).into_par_iter().for_each(|seed| {
+        let (largest, others) = longest_waits(Slots::new(Circuit::Rollup, 72), seed, Faults::Zone);
+        assert!(largest <= 10.0 && others <= 10.0, "seed {seed}: {largest} s, and {others} s");
+    });
+}
+
+/// With `payments`, two zones can keep up with the peak on the quicker cores, and not on the slower ones.
 #[test]
 fn sixteen_rollups_lose_the_leaders_zone_at_their_peak_and_only_the_largest_falls_behind() {
-    [(4600.0, 22.0, 10.0), (6900.0, 45.0, 15.0)].into_par_iter().for_each(|(core_seconds, largest_max, others_max)| {
-        let (largest, others) = longest_waits_without_the_leaders_zone(core_seconds);
+    [(0.75, 10.0, 10.0), (1.2, 45.0, 10.0)].into_par_iter().for_each(|(slowness, largest_max, others_max)| {
+        let load = Slots { load: 24.0 / 128.0, slowness, ..Slots::new(Circuit::Payments, 24) };
+        let (largest, others) = longest_waits(load, 0, Faults::Every);
         assert!(
             largest <= largest_max && others <= others_max,
-            "{core_seconds} core-seconds: {largest} s, and {others} s"
+            "{slowness} times as slow: {largest} s, and {others} s"
         );
     });
 }
 
+/// The half that remains takes up to 8 s.
 #[test]
-#[should_panic(expected = "known issue: sixteen rollups miss the aims")]
-fn sixteen_rollups_on_slower_cores_lose_the_leaders_zone_and_keep_the_aims_for_waits() {
-    let (largest, others) = longest_waits_without_the_leaders_zone(6900.0);
-    assert!(
-        largest <= 22.0 && others <= 10.0,
-        "known issue: sixteen rollups miss the aims: {largest} s, and {others} s"
-    );
+fn half_the_fleet_goes_within_two_seconds_and_no_wait_passes_ten() {
+    let load = Slots { load: 0.5, before_peak: 0, ..Slots::new(Circuit::Rollup, 48) };
+    let cases = (0..3).flat_map(|seed| [(seed, Faults::SpotWithNotice), (seed, Faults::SpotInSilence)]);
+    Vec::from_iter(cases).into_par_iter().for_each(|(seed, faults)| {
+        let (largest, others) = longest_waits(load, seed, faults);
+        assert!(largest <= 10.0 && others <= 10.0, "seed {seed}, {faults:?}: {largest} s, and {others} s");
+    });
+}
+
+#[test]
+fn the_leaders_zone_turns_slow_and_is_left_out_within_two_seconds() {
+    let path = SlowPath { delay: seconds(0.1), loss: 0.05, ..SlowPath::SOUND };
+    fleets().into_par_iter().for_each(|fleet| {
+        let slowing = Fault::SlowZone { zone: "a", length: seconds(20.0), path, has_leader: true };
+        let record = run(&with(fleet.scenario(0, 1), 2, 2.0, [slowing])).unwrap();
+        let slowed_at = record.batches[2].submitted_at + seconds(2.0);
+        let after = Vec::from_iter(record.zones_left_out.iter().map(|&at| at - slowed_at));
+        assert!(record.terms == 2 && after.len() == 1 && after[0] < seconds(2.0), "{} terms, {after:?}", record.terms);
+    });
+}
+
+/// All workers share a host with a sixteenth of their cores, so an answer to a probe may wait for 45 ms. Each is also paused now and then.
+#[test]
+fn no_zone_is_left_out_on_a_host_that_is_only_busy() {
+    (0..6).into_par_iter().for_each(|seed| {
+        let machines = Machines { cores: Some(3), zones: &["a", "b", "c"], ..Machines::SMALL };
+        let pause = |worker| Fault::Pause { target: Target::Worker(worker), length: seconds(0.3) };
+        let scenario = (0..48).fold(Scenario::calm(seed, 48, 48, machines, 4), |scenario, worker| {
+            with(scenario, worker as usize % 4, f64::from(worker) / 6.0, [pause(worker)])
+        });
+        assert_eq!(run(&scenario).unwrap().zones_left_out.len(), 0, "seed {seed}");
+    });
 }
 
 /// The number is meant to have a quarter to spare.
 #[test]
 #[should_panic(expected = "known issue: too many workers are wanted")]
 fn sixteen_rollups_want_little_more_than_a_fleet_that_keeps_their_cadences() {
-    let scenario = Slots { fleet: Fleet::of(24).with_batch_cost(6900.0), before_peak: 2 }.calm(0);
+    let scenario =
+        Slots { load: 24.0 / 128.0, slowness: 1.1, ..Slots::new(Circuit::Payments, 24) }.scenario(0, Faults::None);
     let record = run(&scenario).unwrap();
     assert!((0..16).flat_map(|queue| slots::waits(&scenario, &record, queue)).all(|wait| wait < 12.0));
     assert!(record.summary.wanted <= 30, "known issue: too many workers are wanted: {}", record.summary.wanted);

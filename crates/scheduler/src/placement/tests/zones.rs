@@ -167,6 +167,8 @@ fn a_new_leader_delays_no_copy_that_is_needed() {
     };
     let mut fleet = without_zone();
     fleet.workers.ids().for_each(|id| fleet.workers[id].is_transient = true);
+    assert_eq!(fleet.settle(), 0, "a transient fleet that has just lost a zone");
+    fleet.now += fleet.config.tuning.absence_max;
     assert_eq!(fleet.settle(), 2 * SLICES as usize, "a transient fleet");
 
     let mut fleet = without_zone();

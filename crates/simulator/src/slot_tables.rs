@@ -1,0 +1,63 @@
+//! The tables of the command `slots`.
+
+use std::ops::Range;
+
+use rayon::prelude::*;
+use tutti_simulator::slots::{self, Faults, Slots};
+use tutti_simulator::{BatchRecord, Record, Scenario, Violation, run};
+
+use crate::fleet_tables::figures;
+
+pub fn print(load: Slots, faults: Faults, seeds: Range<u64>, slowest: usize, is_traced: bool) -> Result<(), Violation> {
+    let play = |seed| {
+        let scenario = Scenario { is_traced, ..load.scenario(seed, faults) };
+        Ok((run(&scenario)?, scenario))
+    };
+    let runs: Vec<(Record, Scenario)> = seeds.into_par_iter().map(play).collect::<Result<_, _>>()?;
+    let peak = load.peak(faults);
+    let mean = |record: &Record, figure: &dyn Fn(&BatchRecord) -> f64| {
+        peak.clone().map(|slot| figure(&record.batches[slot as usize])).sum::<f64>() / peak.len() as f64
+    };
+    println!("Each figure is the mean of the seeds, and then the worst. Means are of the largest rollup at the peak.");
+    let waits = figures(&runs, |(record, scenario)| {
+        let worst = |queues: Range<usize>| queues.flat_map(|it| slots::waits(scenario, record, it)).fold(0.0, f64::max);
+        [worst(0..1), worst(1..16), mean(record, &|it| it.wait.as_secs_f64() - 12.0)]
+    });
+    println!("Seconds from the seal: the largest's worst | the others' | mean: {waits}");
+    let rounds = figures(&runs, |(record, _)| {
+        [0, 1, 2, 3, 4].map(|round| mean(record, &|it| it.stats.proving.rounds_ms[round] / 1e3))
+    });
+    println!("Mean rounds: {rounds}");
+    let work = figures(&runs, |(record, scenario)| {
+        let stand_ins = mean(record, &|it| it.stats.proving.stand_ins.into());
+        let repeated = mean(record, &|it| (it.work / scenario.keys[0].batch_msms() - 1.0) * 100.0);
+        [mean(record, &|it| it.busy.as_secs_f64()), repeated, stand_ins]
+    });
+    println!("Mean core-seconds | % repeated | stand-ins: {work}");
+    let counts = figures(&runs, |(record, _)| {
+        let bytes = record.batches.iter().map(|it| it.stats.sent.bytes_per_worker_max).max().unwrap_or(0);
+        let keys = record.keys_fetched - record.keys_fetched_at_start;
+        [record.refusals.into(), record.terms.into(), keys.into(), bytes as f64 / 1e3]
+    });
+    println!("Refusals | terms | keys fetched | most KB from a worker: {counts}");
+    if slowest > 0 {
+        println!("The slowest: seed | batch | queue | sealed at | wait | rounds | core-seconds | stand-ins");
+        runs.iter().for_each(|(record, scenario)| list_slowest(record, scenario, slowest));
+    }
+    Ok(())
+}
+
+fn list_slowest(record: &Record, scenario: &Scenario, count: usize) {
+    let fill_time = |index: usize| scenario.batches[index].filling.unwrap_or_default().time;
+    let mut indices = Vec::from_iter(0..record.batches.len());
+    indices.sort_by_key(|&index| std::cmp::Reverse(record.batches[index].wait - fill_time(index)));
+    indices.truncate(count);
+    indices.sort_unstable();
+    for index in indices {
+        let (seed, queue, it) = (scenario.seed, scenario.batches[index].queue, &record.batches[index]);
+        let (sealed_at, wait) = (it.submitted_at + fill_time(index), it.wait - fill_time(index));
+        let rounds = Vec::from_iter(it.stats.proving.rounds_ms.iter().map(|ms| ms / 1e3));
+        let (busy, stand_ins) = (it.busy.as_secs(), it.stats.proving.stand_ins);
+        println!("{seed} | {index} | {queue} | {sealed_at:.1?} | {wait:.2?} | {rounds:.2?} | {busy} | {stand_ins}");
+    }
+}
