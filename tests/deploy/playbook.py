@@ -373,7 +373,8 @@ def cures_a_cluster_that_refuses_batches(ansible, machines):
 
     # The inventory still asks for three.
     for host in COORDINATORS:
-        machines[host].run("sed -i 's/^workers-needed = 3$/workers-needed = 9/' /etc/tutti/tutti.toml && systemctl restart tutti-coordinator")
+        nine = r"sed -i -E 's/^(workers|workers-needed) = [0-9]+$/\1 = 9/' /etc/tutti/tutti.toml"
+        machines[host].run(f"{nine} && systemctl restart tutti-coordinator")
         eventually("the coordinator is back", lambda: lab.works(*machines[host].ssh, TUTTI.format("ledger status")))
     assert not is_admitting()
     ansible.succeeds("upgrade.yml", "--limit=coordinators")
