@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tutti_records::{BodyRef, Digest};
+use tutti_records::{BodyRef, Digest, UploadId};
 use tutti_store::{BODIES, Fault, Store};
 
 use crate::body::{CHUNKS_AT_ONCE, Seal};
@@ -102,14 +102,20 @@ impl<'a> Copying<'a> {
 
     /// Copies every waiting body that it can, and returns the first fault.
     pub async fn bodies(&self, check: Check) -> Result<()> {
-        let waiting = Vec::from_iter(self.chain.state().waiting().map(|(.., body)| body));
+        self.more_bodies(check, &mut BTreeSet::new()).await
+    }
+
+    /// The same, but for the bodies that are not yet among the `copied`, to which it adds.
+    pub async fn more_bodies(&self, check: Check, copied: &mut BTreeSet<UploadId>) -> Result<()> {
+        let waiting = self.chain.state().waiting().map(|(.., body)| body);
+        let waiting = Vec::from_iter(waiting.filter(|body| !copied.contains(&body.upload)));
         let mut trusted = BTreeSet::new();
         if check == Check::Names && !waiting.is_empty() {
             trusted.extend(self.target.list(BODIES).await?);
         }
         let mut result = Ok(());
         for body in waiting {
-            result = result.and(self.body(body, &trusted).await);
+            result = result.and(self.body(body, &trusted).await.inspect(|()| _ = copied.insert(body.upload)));
         }
         result
     }

@@ -1,5 +1,6 @@
 //! A backup is one more copy, which ends at an attested entry and names that entry.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -66,11 +67,12 @@ async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, check: Check)
     if check == Check::Names && end == Some(chain.head()) {
         return Ok(View::offline(chain, survey.sources, None));
     }
-    let mut bodies = Ok(());
+    // Each round must be quicker than the last, or batches are published faster than their bodies are copied.
+    let (mut bodies, mut copied) = (Ok(()), BTreeSet::new());
     for _ in 0..ROUNDS_MAX {
         let copying = Copying::new(&chain, &survey.sources, out.clone());
         copying.heading().await.map_err(|error| error.of(BACKUP))?;
-        bodies = copying.bodies(check).await;
+        bodies = copying.more_bodies(check, &mut copied).await;
         if !matches!(bodies, Err(Error::BodyLost { .. })) {
             break;
         }

@@ -231,3 +231,31 @@ async fn no_command_takes_an_entry_for_confirmed_that_a_fresh_view_would_miss() 
     let end = admin::status(&rig.copies()).await.unwrap().view.unwrap().position();
     assert!(rig.ledger(0).fresh().await.map_or(true, |view| view.position() >= end));
 }
+
+/// Reading one queue's bodies takes longer than any batch of the other waits.
+#[tokio::test(start_paused = true)]
+async fn a_slow_backup_catches_up_with_batches_that_keep_being_published() {
+    let (rig, term) = Rig::led(1).await;
+    add_queue(&term, "behind").await;
+    for number in 0..30 {
+        save_body(&term, "behind", &number.to_string(), number.to_string().into()).await.unwrap();
+    }
+    save(&term, "1").await.unwrap();
+    let busy = async {
+        for id in 1.. {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            save(&term, &(id + 1).to_string()).await.unwrap();
+            publish(&term, id).await;
+        }
+    };
+    let (out, copies) = (Arc::<Disk>::default(), rig.copies());
+    out.spoil(|_, _| Some(Spoil::Slow(Duration::from_millis(100))));
+    let view = tokio::select! { biased; () = busy => unreachable!(), view = admin::backup(&copies, out.clone()) => view.unwrap() };
+    rig.put_back(&nothing());
+    let wishes = Wishes { last_ids: view.state().last_ids(), ..wishes(0, Some(Waiting::Prove)) };
+    let restored = rig.restore(&[&out], wishes).await.unwrap().view();
+    assert!(view.state().waiting().count() > 30);
+    for (queue, id, _) in view.state().waiting() {
+        restored.body(queue, id).await.unwrap();
+    }
+}
