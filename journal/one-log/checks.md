@@ -109,7 +109,16 @@ These got weaker, and their rows did not say how:
 
 Another model that wrote none of the ledger did the same again, and mended what it found. The machine's load was between 30 and 150.
 
-RUNS
+| Build | Coordinators | Archive | Faults drawn | Calls | Ids | Faults | Result |
+|---|---|---|---|---|---|---|---|
+| Before the fixes | 3 | 3 members | Power, cuts, bits | | 2,795 | 28 | Not whole in 90 s (finding 25), so the final lists were not read |
+| The same | 3, large | Folder | Power, cuts, bits | 9,706 | 2,682 | 40 | No violation |
+| With the first fixes | 3 | Folder | Ruin, cuts, bits | 11,370 | 4,505 | 61 | No violation |
+| The same | 1, large | 3 members | Ruin, power, cuts | | 4,385 | 40 | Not whole in 90 s (finding 25) |
+| With the fixes up to 29 | 3, large | 3 members | All four | 16,373 | 4,781 | 36 | No violation |
+| The same | 5 | 5 members | All four | 12,420 | 4,599 | 48 | No violation |
+
+Those took 63 minutes in all, mostly two at a time. A seventh ended after three minutes, by a bug of its script.
 
 A *power cut* shuts down an ext4 image under each frozen node, so that all that was not synced is lost. After a cut of all, one group was mostly emptied too. *Bits* flips one bit in a third of every copy's objects at once, and twenty in each cache.
 *Ruin* zeroes a page of a third of one group's files, or cuts them short. A *cut* drops or resets the links between two sides or some single links, or drops only 30% of their packets, or only the large ones.
@@ -131,6 +140,8 @@ The random faults again found no wrong answer. Each of these was reproduced befo
 | 27 | A secret stays | A plain `init` over a killed `fork` kept the bodies that the fork had copied. It did not take the live ledger's id, at any write of the fork | A lead |
 | 28 | Two terms in one | Two bids of one process wrote the same `Term`, and both won. A coordinator makes only one at a time | A lead |
 | 29 | Slow mending | While the packs could not be listed, the scrub read no body either. It had also lost its three tries of a pack | The review below |
+| 30 | A stale answer | A write had landed on two mirrors and not returned, and the archive had forgotten it. A backup took that entry for confirmed, while a fresh view still missed it | Seed 507208 |
+| 31 | No backup | A backup read every waiting body again each time that one was published under it, and so never caught up with a busy ledger | Seed 510601, which did not end |
 
 What held:
 

@@ -32,7 +32,8 @@ program, or earlier data and no mirror.
 ## What has run
 
 All eight stories of the chart pass on Kubernetes 1.34, with six workers in `rollout`, and with the upgrades from `7d0ced82`. Only the test had to change: it knew a worker by its pod's name, which is now only the label.
-The playbooks wait with `ledger status --quick`, since they ask every 2 s.
+The playbooks pass too, in four runs. The first met a mistake of the test two steps before the end of `life`: it gave `workers-needed` more than `workers`. Those two steps then passed on a fresh fleet.
+The test's Debian packages were packed by hand, from the same files as `cargo xtask dist` packs. The playbooks wait with `ledger status --quick`, since they ask every 2 s.
 
 ## Not solved
 

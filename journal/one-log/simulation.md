@@ -88,6 +88,9 @@ of one core. The profile is flat: no function has 5%.
 Those runs confirmed 433,070 batches, 90,299 terms, 12,949 repairs, 7,890 restores, 20,689 `Found` and 5,315 `Mirrors`. One failed, by the referee's mistake: seed 315787
 wanted the slots freed of a pack that a restore had left not yet due. It passes since that was put right.
 
+Two later runs, from 400,000 and from 500,000, were stopped before their ends, and each had passed at least 10,400 seeds. They found [three bugs](checks.md#the-second-check), all in commands.
+So the rest of the 200,000 is worth running. The second had `ledger mend` among its faults.
+
 Seeds alone are a weak net for narrow races. The first 100 catch 16 of the 35 mutants, and none of those that drop a check of the boundary. So the scripts carry that proof.
 
 One gap is known, by reading. A copy that has a pack's index is not given the slots that the pack covers, even if the pack is not yet due. Until it is due, nothing mends that
