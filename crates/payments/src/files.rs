@@ -78,9 +78,11 @@ pub enum FileError {
     Read { path: PathBuf, error: io::Error },
     #[error("cannot write {}: {error}", .path.display())]
     Write { path: PathBuf, error: io::Error },
-    #[error("{}: {error}; docs/payments.md gives the format", .path.display())]
+    #[error("{}: {error}; docs/payments.md gives the format, or for `rollup` docs/rollup-operations.md", .path.display())]
     Json { path: PathBuf, error: serde_json::Error },
-    #[error("the payments from the pipe: {0}; docs/payments.md gives the format")]
+    #[error(
+        "the payments from the pipe: {0}; docs/payments.md gives the format, or for `rollup` docs/rollup-operations.md"
+    )]
     PipedJson(serde_json::Error),
     #[error(
         "{error}. The batch was written; once it is proven, `tutti payments rewind` takes the state to its end, and \
@@ -149,7 +151,7 @@ pub enum FileError {
     BlobsOnBn254,
     #[error("{} is not one batch's blobs: {error}; docs/blobs.md gives the format", .path.display())]
     Blobs { path: PathBuf, error: BlobError },
-    #[error("{} is not a bridge list; docs/blobs.md gives the format", .0.display())]
+    #[error("{} is not a bridge list; docs/rollup-operations.md gives the format", .0.display())]
     BridgeList(PathBuf),
     #[error(
         "payment {index} of {} is invalid here: {why}; give every batch's blobs once, in the order of settlement",

@@ -6,6 +6,9 @@ use crate::rules::Leaf;
 use crate::state::side;
 use crate::{Funds, Invalid, Packable, State, Tally};
 
+/// Leaves, each with its index, in order.
+type Changes<F> = Vec<(u32, Leaf<F>)>;
+
 pub struct Overlay<'a, R: Packable> {
     pub(crate) state: &'a State<R>,
     pub(crate) tally: Tally,
@@ -56,7 +59,7 @@ impl<'a, R: Packable> Overlay<'a, R> {
     }
 
     /// The tally, and each leaf that was named, in order.
-    pub(crate) fn into_changes(self) -> (Tally, Vec<(u32, Leaf<R::Field>)>) {
+    pub(crate) fn into_changes(self) -> (Tally, Changes<R::Field>) {
         let mut leaves = Vec::from_iter(self.changed);
         leaves.sort_unstable_by_key(|&(index, _)| index);
         (self.tally, leaves)

@@ -360,7 +360,7 @@ impl<R: Packable> Packer<'_, R> {
         self.written += count as u32;
 
         self.state.advance(&leaves, &history);
-        (self.state.tally, self.state.payments_hash) = (tally, payments_hashes[runs.len()]);
+        self.state.set_end(tally, payments_hashes[runs.len()]);
     }
 }
 
@@ -399,7 +399,7 @@ impl<R: Packable> State<R> {
 
     /// The payments hash before each section, and after the last.
     fn payments_hashes(&self, runs: &[&[R::Operation]]) -> Vec<R::Field> {
-        let mut hashes = vec![self.payments_hash];
+        let mut hashes = vec![self.payments_hash()];
         for (k, payments) in runs.iter().enumerate() {
             hashes.push(payments.iter().fold(hashes[k], |so_far, payment| R::hash(so_far, R::data(payment))));
         }

@@ -12,7 +12,7 @@ use rayon::prelude::*;
 use tutti_circuit::batch::{Reader, to_word};
 
 use self::store::Opened;
-pub(crate) use self::tiles::Tree;
+use self::tiles::{Raw, Tree};
 use crate::files::read;
 use crate::rules::{Leaf, Rules, leaf_word};
 use crate::tree::{History, ROOT, Write};
@@ -25,12 +25,12 @@ const NAME_BYTES: usize = 16;
 /// The accounts, their tree, and the hash of the payments so far. A clone costs next to nothing.
 ///
 /// `R` is the field for the circuit `payments`, and [`RollupRules`](crate::RollupRules) for `rollup`.
-pub struct State<R: Rules> {
+pub struct State<R> {
     /// What signatures must name. For `payments` that is the chain id.
     pub(crate) domain: u128,
     pub(crate) tally: Tally,
     pub(crate) tree: Tree<R>,
-    pub(crate) payments_hash: R::Field,
+    payments_hash: Raw,
 }
 
 /// What a state counts beside its tree. In `payments`, no batch changes this.
@@ -109,7 +109,7 @@ impl<R: Packable> State<R> {
         };
         let tree = Tree::of_nodes(node, |index| Some(leaves.get(index as usize).copied().unwrap_or_default()));
         let (tally, tree) = (R::tally(&leaves), tree.expect("no node is missing"));
-        State { domain, tally, tree, payments_hash: R::Field::default() }
+        State::new(domain, tally, tree, R::Field::default())
     }
 
     /// What signatures must name: the chain id in `payments`, and the contract's domain in `rollup`.
@@ -206,14 +206,27 @@ impl<R: Packable> State<R> {
 }
 
 impl<R: Rules> State<R> {
+    fn new(domain: u128, tally: Tally, tree: Tree<R>, payments_hash: R::Field) -> Self {
+        State { domain, tally, tree, payments_hash: Raw::of(payments_hash) }
+    }
+
+    pub(crate) fn payments_hash(&self) -> R::Field {
+        self.payments_hash.element()
+    }
+
+    /// Sets what a batch changes beside the tree.
+    pub(crate) fn set_end(&mut self, tally: Tally, payments_hash: R::Field) {
+        (self.tally, self.payments_hash) = (tally, Raw::of(payments_hash));
+    }
+
     /// Where the next batch starts.
     pub fn checkpoint(&self) -> Checkpoint<R::Field> {
-        Checkpoint { root: self.tree.node(ROOT), payments_hash: self.payments_hash }
+        Checkpoint { root: self.tree.node(ROOT), payments_hash: self.payments_hash() }
     }
 
     /// The same, as a receipt's public inputs have it.
     pub fn checkpoint_words(&self) -> CheckpointWords {
-        [self.tree.node(ROOT), self.payments_hash].map(to_word)
+        [self.tree.node(ROOT), self.payments_hash()].map(to_word)
     }
 
     /// Reads the whole of an [opened](State::open) state, keeps none of it, and fails if a part could not be read.

@@ -58,7 +58,7 @@ impl<R: Packable> State<R> {
     }
 
     fn make_up(&self, seed: u64, count: u32, cut: Option<Cut>, flaw: Option<(u32, Flaw)>) -> Vec<R::Operation> {
-        let material = [&seed.to_be_bytes()[..], &to_word(self.payments_hash)].concat();
+        let material = [&seed.to_be_bytes()[..], &to_word(self.payments_hash())].concat();
         let mut rng = ChaCha8Rng::from_seed(blake3::derive_key("tutti/v1/payments/traffic", &material));
         R::make_up(Overlay::new(self), &mut rng, count, cut.map_or(1 << DEPTH, Cut::accounts_max), flaw)
     }

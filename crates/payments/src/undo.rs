@@ -246,7 +246,7 @@ impl UndoLog {
         forward.iter().try_for_each(|&end| self.apply(end, Side::After, &mut overlay))?;
         let (tally, leaves) = overlay.into_changes();
         state.set_leaves(&leaves);
-        (state.tally, state.payments_hash) = (tally, R::Field::from_be_bytes_mod_order(&target[1]));
+        state.set_end(tally, R::Field::from_be_bytes_mod_order(&target[1]));
         state.check()?;
         // The root was hashed afresh, so this checks every balance.
         if state.checkpoint_words() != target {

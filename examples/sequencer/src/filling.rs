@@ -36,7 +36,7 @@ struct Sent {
 }
 
 /// A batch that the cluster has saved.
-pub struct Saved<F: PaymentField> {
+pub struct Saved<F> {
     pub batch_id: u64,
     /// The accounts after it.
     pub state: State<F>,

@@ -34,7 +34,7 @@ const FAILURES_MAX: u32 = 3;
 /// How many proven blocks a rewind can undo.
 const REWIND_BLOCKS_MAX: usize = 1000;
 
-pub struct Sequencer<F: PaymentField> {
+pub struct Sequencer<F> {
     folder: Folder,
     progress: Progress,
     /// The accounts after the last block in flight. While a block is filling, its packer has them.

@@ -126,16 +126,20 @@ impl<R: Packable<Field = Fr>> State<R> {
     ) -> Result<(), (usize, Invalid)> {
         let mut overlay = Overlay::new(self);
         overlay.read_ahead(records.iter().flat_map(|&record| accounts_of(record)));
-        let mut payments_hash = self.payments_hash;
+        let mut payments_hash = self.payments_hash();
         for (index, &record) in records.iter().enumerate() {
             let operation = R::of_record(record, &overlay, &mut keys).map_err(|why| (index, why))?;
-            overlay.check(&operation).map_err(|why| (index, why))?;
+            match overlay.check(&operation) {
+                // The gates of `rollup` leave it to the contract to keep a credit in range.
+                Ok(()) | Err(Invalid::Balance { .. }) => {}
+                Err(why) => return Err((index, why)),
+            }
             overlay.apply(&operation);
             payments_hash = R::hash(payments_hash, R::data(&operation));
         }
         let (tally, leaves) = overlay.into_changes();
         self.set_leaves(&leaves);
-        (self.tally, self.payments_hash) = (tally, payments_hash);
+        self.set_end(tally, payments_hash);
         Ok(())
     }
 }

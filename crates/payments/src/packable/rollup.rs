@@ -1,6 +1,8 @@
 //! The operator's side of `rollup`.
 
 mod json;
+#[cfg(test)]
+mod tests;
 mod traffic;
 
 use ark_bls12_381::Fr;

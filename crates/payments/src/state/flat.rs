@@ -51,5 +51,5 @@ pub(super) fn decode<R: Rules>(bytes: &[u8]) -> Option<State<R>> {
         Some(Leaf { keys, funds: [Funds::read(&mut account)?, Funds::default()] })
     };
     let tally = Tally { accounts: count, ..Tally::default() };
-    Some(State { domain: chain_id.into(), tally, tree: Tree::of_nodes(node, leaf)?, payments_hash })
+    Some(State::new(chain_id.into(), tally, Tree::of_nodes(node, leaf)?, payments_hash))
 }

@@ -26,11 +26,10 @@ use redb::{
     WriteTransaction,
 };
 use rustc_hash::FxHashMap;
-use tutti_circuit::batch::{Reader, to_word};
+use tutti_circuit::batch::Reader;
 use tutti_files::Access;
-use tutti_kernels::Scalar;
 
-use super::tiles::{Tile, Tree, is_lowest};
+use super::tiles::{Raw, Tile, Tree, is_lowest};
 use super::{State, StateKind, Tally};
 use crate::rules::{Leaf, Rules};
 use crate::tree::Place;
@@ -45,28 +44,28 @@ const CACHE_BYTES: usize = 16 << 20;
 const TILES_AT_ONCE: usize = 1024;
 
 /// A file's tiles, as they were when it was opened, whatever is saved there later.
-pub(super) struct Store<R: Rules> {
+pub(super) struct Store {
     path: PathBuf,
     tiles: [ReadOnlyTable<u32, &'static [u8]>; 2],
     /// A copy of a tree finds here what another copy has read.
-    read: Mutex<FxHashMap<Place, Arc<Tile<R::Field>>>>,
+    read: Mutex<FxHashMap<Place, Arc<Tile>>>,
     failure: OnceLock<redb::Error>,
 }
 
-impl<R: Rules> Store<R> {
+impl Store {
     /// The tile below a node that has this value. If that cannot be read, [`Store::check`] fails from now on.
-    pub fn tile(&self, root: Place, value: R::Field) -> Option<Arc<Tile<R::Field>>> {
+    pub fn tile<R: Rules>(&self, root: Place, value: Raw) -> Option<Arc<Tile>> {
         let known = || self.read.lock().expect("nothing panics with this lock");
         if let Some(tile) = known().get(&root) {
             return Some(tile.clone());
         }
-        let tile = Arc::new(self.fetch(root, value)?);
+        let tile = Arc::new(self.fetch::<R>(root, value)?);
         known().insert(root, tile.clone());
         Some(tile)
     }
 
     /// [`Store::tile`], from the file.
-    pub fn fetch(&self, root: Place, value: R::Field) -> Option<Tile<R::Field>> {
+    pub fn fetch<R: Rules>(&self, root: Place, value: Raw) -> Option<Tile> {
         let tile = guarded(|| {
             decode::<R>(root, value, self.tiles[table::<R>(root)].get(key(root))?.ok_or_else(damaged)?.value())
                 .ok_or_else(damaged)
@@ -117,7 +116,7 @@ impl Opened {
         };
         let (domain, root, payments_hash, tally) = fields().ok_or_else(|| FileError::Damaged(path.clone()))?;
         let store = Store { path, tiles, read: Mutex::default(), failure: OnceLock::new() };
-        Ok(State { domain, tally, tree: Tree::stored(root, store), payments_hash })
+        Ok(State::new(domain, tally, Tree::stored(root, store), payments_hash))
     }
 }
 
@@ -181,7 +180,7 @@ fn for_each_encoded<R: Rules, E>(
 ) -> Result<(), E> {
     let encode = |&root: &Place| {
         let value = tree.node(root);
-        (key(root), (value != R::empty(root.0)).then(|| encode::<R>(root, value, tree.tile(root))))
+        (key(root), (value != R::empty(root.0)).then(|| encode::<R>(root, Raw::of(value), tree.tile(root))))
     };
     let mut encoded: Vec<(_, Option<Vec<_>>)> = Vec::new();
     for roots in roots.chunks(TILES_AT_ONCE).chain([&[][..]]) {
@@ -205,7 +204,7 @@ fn builder() -> Builder {
 fn head<R: Rules>(state: &State<R>) -> Vec<u8> {
     let mut head = [&MAGIC[..], &StateKind::of::<R>().to_bytes()].concat();
     head.put_u128(state.domain);
-    head.put_slice([state.checkpoint().root, state.payments_hash].map(to_word).as_flattened());
+    head.put_slice(state.checkpoint_words().as_flattened());
     state.tally.put(&mut head);
     head.extend(*blake3::hash(&head).as_bytes());
     head
@@ -225,21 +224,21 @@ fn key((height, index): Place) -> u32 {
     (height as u32) << DEPTH | index
 }
 
-fn encode<R: Rules>(root: Place, value: R::Field, tile: &Tile<R::Field>) -> Vec<u8> {
+fn encode<R: Rules>(root: Place, value: Raw, tile: &Tile) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(size_of_val(&*tile.nodes) + size_of_val(&*tile.leaves) + size_of::<u32>());
-    tile.nodes.iter().for_each(|&node| bytes.extend(raw(node)));
+    tile.nodes.iter().for_each(|&node| bytes.extend(node.to_bytes()));
     for Leaf { keys, funds } in &tile.leaves {
-        bytes.put_slice(keys.map(raw).as_flattened());
+        bytes.put_slice(keys.map(Raw::to_bytes).as_flattened());
         funds[..1 << R::LEAF_HEIGHT].iter().for_each(|funds| funds.put(&mut bytes));
     }
     bytes.put_u32(checksum(root, value, &bytes));
     bytes
 }
 
-fn decode<R: Rules>(root: Place, value: R::Field, bytes: &[u8]) -> Option<Tile<R::Field>> {
+fn decode<R: Rules>(root: Place, value: Raw, bytes: &[u8]) -> Option<Tile> {
     let (bytes, _) =
         bytes.split_last_chunk().filter(|&(bytes, &sum)| checksum(root, value, bytes).to_be_bytes() == sum)?;
-    let element = |reader: &mut Reader| from_raw(reader.array().ok()?);
+    let element = |reader: &mut Reader| Raw::from_bytes::<R::Field>(reader.array().ok()?);
     let leaf = |reader: &mut Reader, _| {
         let mut leaf = Leaf { keys: [element(reader)?, element(reader)?], ..Leaf::default() };
         for funds in &mut leaf.funds[..1 << R::LEAF_HEIGHT] {
@@ -250,16 +249,8 @@ fn decode<R: Rules>(root: Place, value: R::Field, bytes: &[u8]) -> Option<Tile<R
     Tile::new::<R, _>(root, &mut Reader::new(bytes), |reader, _| element(reader), leaf)
 }
 
-fn raw<F: Scalar>(element: F) -> [u8; 32] {
-    element.montgomery_words().map(u64::to_le_bytes).as_flattened().try_into().expect("an element has four words")
-}
-
-fn from_raw<F: Scalar>(bytes: &[u8; 32]) -> Option<F> {
-    F::from_montgomery_words(std::array::from_fn(|k| u64::from_le_bytes(bytes.as_chunks().0[k])))
-}
-
-fn checksum<F: Scalar>(root: Place, value: F, bytes: &[u8]) -> u32 {
-    [&raw(value), bytes].into_iter().fold(key(root), crc32c::crc32c_append)
+fn checksum(root: Place, value: Raw, bytes: &[u8]) -> u32 {
+    [&value.to_bytes(), bytes].into_iter().fold(key(root), crc32c::crc32c_append)
 }
 
 /// A damaged page can make redb panic.

@@ -3,9 +3,11 @@
 //! Copies of a tree share the tiles that neither has changed, and a tile is read from the [`Store`] when it is first
 //! needed. So a copy costs nothing, and all other work follows the accounts that it names. journal/state.md has the figures.
 
+use std::marker::PhantomData;
 use std::sync::{Arc, OnceLock};
 
 use rayon::prelude::*;
+use tutti_kernels::Scalar;
 
 use super::store::Store;
 use crate::rules::{Leaf, Rules};
@@ -19,19 +21,46 @@ const LEVELS: usize = 6;
 /// Fewer leaves than this are not worth other threads.
 const PARALLEL_LEAVES_MIN: usize = 64;
 
+/// A field element's words as they are in memory. With these, a type that holds a tree needs no bound on its rules.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Raw([u64; 4]);
+
+impl Raw {
+    pub fn of<F: Scalar>(element: F) -> Self {
+        Raw(element.montgomery_words())
+    }
+
+    pub fn element<F: Scalar>(self) -> F {
+        F::from_montgomery_words(self.0).expect("the words came from an element")
+    }
+
+    pub fn to_bytes(self) -> [u8; 32] {
+        self.0.map(u64::to_le_bytes).as_flattened().try_into().expect("an element has four words")
+    }
+
+    /// `None` if these are not the bytes of an element of `F`.
+    pub fn from_bytes<F: Scalar>(bytes: &[u8; 32]) -> Option<Self> {
+        F::from_montgomery_words(std::array::from_fn(|k| u64::from_le_bytes(bytes.as_chunks().0[k]))).map(Raw::of)
+    }
+}
+
+fn raw_leaf<F: Scalar>(Leaf { keys, funds }: Leaf<F>) -> Leaf<Raw> {
+    Leaf { keys: keys.map(Raw::of), funds }
+}
+
 /// A tile is named by the place of the node above it, its *root*.
 #[derive(Clone, Debug)]
-pub(super) struct Tile<F> {
+pub(super) struct Tile {
     /// Level by level, from the root's two children down.
-    pub nodes: Box<[F]>,
+    pub nodes: Box<[Raw]>,
     /// A lowest tile has one for each node of its last level. Any other has none.
-    pub leaves: Box<[Leaf<F>]>,
+    pub leaves: Box<[Leaf<Raw>]>,
     /// Any other has one for each node of its last level.
-    children: Box<[Link<F>]>,
+    children: Box<[Link]>,
 }
 
 /// If this is not set, the tile is empty, or is as the store has it.
-type Link<F> = OnceLock<Arc<Tile<F>>>;
+type Link = OnceLock<Arc<Tile>>;
 
 /// The height of the last level of the tiles whose roots have the height `top`.
 fn floor<R: Rules>(top: usize) -> usize {
@@ -58,13 +87,13 @@ fn position(top: usize, place: Place) -> usize {
     (1 << (top - place.0)) - 2 + column(top, place)
 }
 
-impl<F: Copy + Default> Tile<F> {
+impl Tile {
     /// Takes the tile's nodes from `source` in their order, and then its leaves.
-    pub fn new<R: Rules<Field = F>, S>(
+    pub fn new<R: Rules, S>(
         root @ (top, _): Place,
         source: &mut S,
-        node: impl Fn(&mut S, Place) -> Option<F>,
-        leaf: impl Fn(&mut S, u32) -> Option<Leaf<F>>,
+        node: impl Fn(&mut S, Place) -> Option<Raw>,
+        leaf: impl Fn(&mut S, u32) -> Option<Leaf<Raw>>,
     ) -> Option<Self> {
         let width = 1 << (top - floor::<R>(top));
         let (leaf_count, child_count) = if is_lowest::<R>(top) { (width, 0) } else { (0, width) };
@@ -80,20 +109,21 @@ impl<F: Copy + Default> Tile<F> {
 }
 
 /// The leaves and the nodes. A part with no accounts takes no room.
-pub(crate) struct Tree<R: Rules> {
-    root: R::Field,
-    top: Link<R::Field>,
-    store: Option<Arc<Store<R>>>,
+pub(crate) struct Tree<R> {
+    rules: PhantomData<R>,
+    root: Raw,
+    top: Link,
+    store: Option<Arc<Store>>,
 }
 
 impl<R: Rules> Tree<R> {
     pub fn empty() -> Self {
-        Tree { root: R::empty(DEPTH), top: Link::new(), store: None }
+        Tree { rules: PhantomData, root: Raw::of(R::empty(DEPTH)), top: Link::new(), store: None }
     }
 
     /// A tree that reads its tiles when they are needed. Trust nothing that came of it until [`Tree::check`] has passed.
-    pub(super) fn stored(root: R::Field, store: Store<R>) -> Self {
-        Tree { root, top: Link::new(), store: Some(Arc::new(store)) }
+    pub(super) fn stored(root: R::Field, store: Store) -> Self {
+        Tree { rules: PhantomData, root: Raw::of(root), top: Link::new(), store: Some(Arc::new(store)) }
     }
 
     /// The tree with these nodes and leaves, unless one of them is missing.
@@ -101,18 +131,28 @@ impl<R: Rules> Tree<R> {
         node: impl Fn(Place) -> Option<R::Field> + Sync,
         leaf: impl Fn(u32) -> Option<Leaf<R::Field>> + Sync,
     ) -> Option<Self> {
-        Some(Tree { root: node(ROOT)?, top: Self::build(ROOT, &node, &leaf)?, store: None })
+        Some(Tree {
+            rules: PhantomData,
+            root: Raw::of(node(ROOT)?),
+            top: Self::build(ROOT, &node, &leaf)?,
+            store: None,
+        })
     }
 
     fn build(
         root: Place,
         node: &(impl Fn(Place) -> Option<R::Field> + Sync),
         leaf: &(impl Fn(u32) -> Option<Leaf<R::Field>> + Sync),
-    ) -> Option<Link<R::Field>> {
+    ) -> Option<Link> {
         if node(root)? == R::empty(root.0) {
             return Some(Link::new());
         }
-        let mut tile = Tile::new::<R, _>(root, &mut (), |(), place| node(place), |(), index| leaf(index))?;
+        let mut tile = Tile::new::<R, _>(
+            root,
+            &mut (),
+            |(), place| node(place).map(Raw::of),
+            |(), index| leaf(index).map(raw_leaf),
+        )?;
         if !is_lowest::<R>(root.0) {
             let children = Vec::from_iter(below(root, floor::<R>(root.0))).into_par_iter();
             tile.children = children.map(|child| Self::build(child, node, leaf)).collect::<Option<Vec<_>>>()?.into();
@@ -128,7 +168,9 @@ impl<R: Rules> Tree<R> {
     /// [`Tree::check`] for every tile. It keeps no lowest one.
     pub fn check_all(&self) -> Result<(), FileError> {
         if let Some(store) = &self.store {
-            self.tiles_unlike(&Self::empty()).into_par_iter().for_each(|root| _ = store.fetch(root, self.node(root)));
+            self.tiles_unlike(&Self::empty())
+                .into_par_iter()
+                .for_each(|root| _ = store.fetch::<R>(root, Raw::of(self.node(root))));
         }
         self.check()
     }
@@ -155,10 +197,10 @@ impl<R: Rules> Tree<R> {
         if index >> (DEPTH - height) > 0 {
             R::empty(height)
         } else if place == ROOT {
-            self.root
+            self.root.element()
         } else {
             let (tile, top) = self.tile_with(place);
-            tile.nodes[position(top, place)]
+            tile.nodes[position(top, place)].element()
         }
     }
 
@@ -168,15 +210,16 @@ impl<R: Rules> Tree<R> {
             return Leaf::default();
         }
         let (tile, top) = self.tile_with((R::LEAF_HEIGHT, index));
-        tile.leaves[column(top, (R::LEAF_HEIGHT, index))]
+        let Leaf { keys, funds } = tile.leaves[column(top, (R::LEAF_HEIGHT, index))];
+        Leaf { keys: keys.map(Raw::element), funds }
     }
 
-    pub(super) fn tile(&self, (top, index): Place) -> &Tile<R::Field> {
+    pub(super) fn tile(&self, (top, index): Place) -> &Tile {
         self.tile_with((top - 1, 2 * index)).0
     }
 
     /// The tile that has a node, and the height of that tile's root.
-    fn tile_with(&self, (height, index): Place) -> (&Tile<R::Field>, usize) {
+    fn tile_with(&self, (height, index): Place) -> (&Tile, usize) {
         let (mut tile, mut top) = (self.top.get_or_init(|| self.read(ROOT, self.root)), DEPTH);
         while height < floor::<R>(top) {
             let child = (floor::<R>(top), index >> (floor::<R>(top) - height));
@@ -186,13 +229,13 @@ impl<R: Rules> Tree<R> {
         (tile, top)
     }
 
-    fn read(&self, root: Place, value: R::Field) -> Arc<Tile<R::Field>> {
-        let stored = self.store.as_ref().filter(|_| value != R::empty(root.0));
-        stored.and_then(|store| store.tile(root, value)).unwrap_or_else(|| {
+    fn read(&self, root: Place, value: Raw) -> Arc<Tile> {
+        let stored = self.store.as_ref().filter(|_| value != Raw::of(R::empty(root.0)));
+        stored.and_then(|store| store.tile::<R>(root, value)).unwrap_or_else(|| {
             let empty = Tile::new::<R, _>(
                 root,
                 &mut (),
-                |(), (height, _)| Some(R::empty(height)),
+                |(), (height, _)| Some(Raw::of(R::empty(height))),
                 |(), _| Some(Leaf::default()),
             );
             Arc::new(empty.expect("no node is missing"))
@@ -204,15 +247,15 @@ impl<R: Rules> Tree<R> {
         if !leaves.is_empty() {
             let mut top = std::mem::take(&mut self.top);
             self.write_below(&mut top, ROOT, self.root, leaves, &node);
-            (self.top, self.root) = (top, node(ROOT));
+            (self.top, self.root) = (top, Raw::of(node(ROOT)));
         }
     }
 
     fn write_below(
         &self,
-        link: &mut Link<R::Field>,
+        link: &mut Link,
         root @ (top, _): Place,
-        old_value: R::Field,
+        old_value: Raw,
         leaves: &[(u32, Leaf<R::Field>)],
         node: &(impl Fn(Place) -> R::Field + Sync),
     ) {
@@ -223,7 +266,7 @@ impl<R: Rules> Tree<R> {
             leaves.chunk_by(move |one, other| above(one) == above(other)).map(move |run| (above(&run[0]), run))
         };
         if is_lowest::<R>(top) {
-            leaves.iter().for_each(|&(index, leaf)| own_leaves[column(top, (R::LEAF_HEIGHT, index))] = leaf);
+            leaves.iter().for_each(|&(index, leaf)| own_leaves[column(top, (R::LEAF_HEIGHT, index))] = raw_leaf(leaf));
         } else {
             let take = |(child, run)| (std::mem::take(&mut children[column(top, child)]), child, run);
             let mut written = Vec::from_iter(by_node(floor::<R>(top)).map(take));
@@ -234,7 +277,7 @@ impl<R: Rules> Tree<R> {
             written.into_iter().for_each(|(link, child, _)| children[column(top, child)] = link);
         }
         for (place, _) in (floor::<R>(top)..top).flat_map(by_node) {
-            nodes[position(top, place)] = node(place);
+            nodes[position(top, place)] = Raw::of(node(place));
         }
         *link = tile.into();
     }
@@ -267,7 +310,7 @@ impl<R: Rules> Tree<R> {
 
 impl<R: Rules> Clone for Tree<R> {
     fn clone(&self) -> Self {
-        Tree { root: self.root, top: self.top.clone(), store: self.store.clone() }
+        Tree { top: self.top.clone(), store: self.store.clone(), ..*self }
     }
 }
 

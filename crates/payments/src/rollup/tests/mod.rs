@@ -9,7 +9,7 @@ use crate::{Cut, Params};
 
 /// 16 entries of 4 accounts, in 4 branches.
 const CUT: Cut = Cut { height: 2, entries_log2: 4, branch_log2: 2 };
-const DOMAIN: u128 = (1 << 95) - 12_345;
+pub const DOMAIN: u128 = (1 << 95) - 12_345;
 
 /// Three sizes, of 2, 6 and 11 operations. A plain slice has four places, so two sizes leave some unfed.
 pub fn params() -> Params {
