@@ -450,6 +450,8 @@ fn pack<R: Packable>(
         );
     }
     let blobs = blobs.map(|(path, _)| path);
+    // A command that is about to end need not wait for so much memory to be freed.
+    rayon::spawn(|| drop((state, before)));
     Ok(Packed { payments, bytes: batch.len(), public_inputs, blobs, kept })
 }
 

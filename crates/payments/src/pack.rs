@@ -350,16 +350,19 @@ impl<R: Packable> Packer<'_, R> {
         let sections: Vec<_> = sections.collect();
         let notes = self.notes.as_mut().map(|notes| notes.before_sections(&sections, node));
         let mut notes = notes.into_iter().flatten();
-        for (k, section) in (1..).zip(sections) {
-            if let Some((cut, words)) = cut.zip(notes.next()) {
-                self.writer.put_note(cut, words);
+        let ends =
+            (1..=runs.len()).map(|k| Checkpoint { root: node(ROOT, times[k]), payments_hash: payments_hashes[k] });
+        let ends = Vec::from_iter(ends);
+        let put_sections = || {
+            for (section, end) in sections.into_iter().zip(ends) {
+                if let Some((cut, words)) = cut.zip(notes.next()) {
+                    self.writer.put_note(cut, words);
+                }
+                self.writer.put_section(&section, end);
             }
-            let end = Checkpoint { root: node(ROOT, times[k]), payments_hash: payments_hashes[k] };
-            self.writer.put_section(&section, end);
-        }
+        };
+        rayon::join(put_sections, || self.state.advance(&leaves, &history));
         self.written += count as u32;
-
-        self.state.advance(&leaves, &history);
         self.state.set_end(tally, payments_hashes[runs.len()]);
     }
 }

@@ -1,5 +1,10 @@
 //! The places in the Merkle tree of accounts, and its history over a run of writes.
 
+use std::ops::Range;
+use std::sync::OnceLock;
+
+use rayon::prelude::*;
+
 use crate::rules::leaf_word;
 use crate::{DEPTH, Funds, Leaf, PaymentField, Rules};
 
@@ -8,6 +13,9 @@ pub(crate) type Place = (usize, u32);
 
 /// The root's place.
 pub(crate) const ROOT: Place = (DEPTH, 0);
+
+/// A level with more changes than this is cut into runs of about so many, for other threads, and gets a directory.
+const RUN_CHANGES: usize = 2048;
 
 /// A leaf, as far as it is known.
 #[derive(Clone, Copy, Debug)]
@@ -69,6 +77,33 @@ struct Level<T> {
     /// In order.
     moments: Vec<Moment>,
     values: Vec<T>,
+    /// A shift, and where the changes start for each value of an index shifted by that. A search of the whole level would
+    /// miss the cache at most of its steps.
+    directory: OnceLock<(u32, Vec<u32>)>,
+}
+
+impl<T> Level<T> {
+    fn new(moments: Vec<Moment>, values: Vec<T>) -> Self {
+        Level { moments, values, directory: OnceLock::new() }
+    }
+
+    /// Some of the changes, among which are all of one node's.
+    fn around(&self, index: u32) -> Range<usize> {
+        let count = self.moments.len();
+        if count <= RUN_CHANGES {
+            return 0..count;
+        }
+        let (shift, starts) = self.directory.get_or_init(|| {
+            let shift = u32::BITS - (self.moments[count - 1].index() / count as u32).leading_zeros();
+            let mut starts = Vec::new();
+            for (at, moment) in (0..).zip(&self.moments) {
+                starts.resize((moment.index() >> shift) as usize + 1, at);
+            }
+            (shift, starts)
+        });
+        let start = |bucket: usize| starts.get(bucket).map_or(count, |&start| start as usize);
+        start((index >> shift) as usize)..start((index >> shift) as usize + 1)
+    }
 }
 
 /// A node's index, and below that the time of a change to it. One number makes a search quick.
@@ -91,7 +126,7 @@ impl Moment {
 
 impl<R: Rules> History<R> {
     /// No leaf may be written twice at one time. `before` gives a node that has not been written yet.
-    pub fn new(writes: Vec<Write<R::Field>>, before: impl Fn(Place) -> R::Field) -> Self {
+    pub fn new(writes: Vec<Write<R::Field>>, before: impl Fn(Place) -> R::Field + Sync) -> Self {
         Self::of_leaves(writes).up_to(DEPTH, before, |time| time)
     }
 
@@ -101,7 +136,12 @@ impl<R: Rules> History<R> {
     }
 
     /// Adds the levels up to `top`. In those, a write counts from the time that `round_up` gives, which saves hashes.
-    pub fn up_to(mut self, top: usize, before: impl Fn(Place) -> R::Field, round_up: impl Fn(u32) -> u32) -> Self {
+    pub fn up_to(
+        mut self,
+        top: usize,
+        before: impl Fn(Place) -> R::Field + Sync,
+        round_up: impl Fn(u32) -> u32 + Sync,
+    ) -> Self {
         for height in R::LEAF_HEIGHT + self.levels.len() - 1..top {
             let parents = self.level(height).parents(|index| before((height, index)), &round_up);
             self.levels.extend(hash_levels::<R>(vec![parents]));
@@ -113,7 +153,7 @@ impl<R: Rules> History<R> {
     pub fn several(
         writes: Vec<Vec<Write<R::Field>>>,
         top: usize,
-        before: impl Fn(usize, Place) -> R::Field,
+        before: impl Fn(usize, Place) -> R::Field + Sync,
     ) -> Vec<Self> {
         let mut histories = Self::several_of_leaves(writes);
         for height in R::LEAF_HEIGHT..top {
@@ -149,7 +189,7 @@ impl<R: Rules> History<R> {
         let leaves = writes.iter().map(|writes| {
             let key_hashes = key_hashes.split_off(..writes.len()).expect("each write has an owner").to_vec();
             let values = writes.iter().zip(&key_hashes).map(|(write, &hash)| [hash, leaf_word(write.entry.funds)]);
-            (Level { moments: writes.iter().map(moment).collect(), values: values.collect() }, key_hashes)
+            (Level::new(writes.iter().map(moment).collect(), values.collect()), key_hashes)
         });
         let (leaves, key_hashes): (_, Vec<_>) = leaves.unzip();
         let history = |(leaves, key_hashes)| History { levels: vec![leaves], key_hashes };
@@ -174,16 +214,36 @@ fn hash_owners<R: Rules>(owners: &[Owner<R::Field>]) -> Vec<R::Field> {
 impl<F: PaymentField> Level<F> {
     /// Which change is a node's latest at `time`.
     fn latest(&self, index: u32, time: u32) -> Option<usize> {
-        let latest = self.moments.partition_point(|&moment| moment <= Moment::new(index, time)).checked_sub(1)?;
+        let around = self.around(index);
+        let earlier = self.moments[around.clone()].partition_point(|&moment| moment <= Moment::new(index, time));
+        let latest = around.start + earlier.checked_sub(1)?;
         (self.moments[latest].index() == index).then_some(latest)
     }
 
     /// The changes to the level above, each with the two children that it is the hash of. It merges siblings by time.
-    fn parents(&self, before: impl Fn(u32) -> F, round_up: impl Fn(u32) -> u32) -> Level<[F; 2]> {
-        let count_max = self.moments.len();
-        let mut parents = Level { moments: Vec::with_capacity(count_max), values: Vec::with_capacity(count_max) };
-        let mut start = 0;
-        for family in self.moments.chunk_by(|one, other| one.index() / 2 == other.index() / 2) {
+    fn parents(&self, before: impl Fn(u32) -> F + Sync, round_up: impl Fn(u32) -> u32 + Sync) -> Level<[F; 2]> {
+        let count = self.moments.len();
+        if count <= RUN_CHANGES {
+            return self.parents_of(0..count, before, round_up);
+        }
+        let start_of_family = |at: usize| {
+            let first = self.moments.get(at).map(|moment| Moment::new(moment.index() & !1, 0));
+            first.map_or(count, |first| self.moments.partition_point(|&moment| moment < first))
+        };
+        let runs = (0..count)
+            .into_par_iter()
+            .step_by(RUN_CHANGES)
+            .map(|at| start_of_family(at)..start_of_family(at + RUN_CHANGES));
+        let (moments, values): (Vec<_>, Vec<_>) =
+            runs.map(|run| self.parents_of(run, &before, &round_up)).map(|run| (run.moments, run.values)).unzip();
+        Level::new(moments.concat(), values.concat())
+    }
+
+    /// The same for a run of changes that parts no siblings.
+    fn parents_of(&self, run: Range<usize>, before: impl Fn(u32) -> F, round_up: impl Fn(u32) -> u32) -> Level<[F; 2]> {
+        let mut parents = Level::new(Vec::with_capacity(run.len()), Vec::with_capacity(run.len()));
+        let mut start = run.start;
+        for family in self.moments[run].chunk_by(|one, other| one.index() / 2 == other.index() / 2) {
             let parent = family[0].index() / 2;
             let ends = [start + family.partition_point(|moment| moment.index() % 2 == 0), start + family.len()];
             let firsts = [start, ends[0]];
@@ -215,7 +275,7 @@ fn hash_levels<R: Rules>(levels: Vec<Level<[R::Field; 2]>>) -> Vec<Level<R::Fiel
     let mut rest = &hashes[..];
     let hashed = |Level { moments, .. }| {
         let values = rest.split_off(..moments.len()).expect("each change has a hash").to_vec();
-        Level { moments, values }
+        Level::new(moments, values)
     };
     levels.into_iter().map(hashed).collect()
 }

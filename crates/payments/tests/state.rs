@@ -10,10 +10,11 @@ use tempfile::TempDir;
 use tutti_payments::*;
 
 type Fr = ark_bls12_381::Fr;
+type Table = TableDefinition<'static, u32, &'static [u8]>;
 
 const PACKING: Packing = Packing { unchecked: false, per_slice: Some(2), capacity: None, blobs: false, cut: None };
 const PAGE_BYTES: usize = 4096;
-const TABLES: [TableDefinition<u32, &[u8]>; 2] = [TableDefinition::new("high"), TableDefinition::new("low")];
+const TABLES: [Table; 2] = [TableDefinition::new("high"), TableDefinition::new("low")];
 
 fn database() -> redb::Builder {
     let mut builder = redb::Builder::new();
@@ -22,7 +23,7 @@ fn database() -> redb::Builder {
 }
 
 /// Each tile of a state's file, with its table and its key.
-fn tiles_in(path: &Path) -> Vec<(TableDefinition<'static, u32, &'static [u8]>, u32, Vec<u8>)> {
+fn tiles_in(path: &Path) -> Vec<(Table, u32, Vec<u8>)> {
     let transaction = database().open_read_only(path).unwrap().begin_read().unwrap();
     let rows =
         |table| transaction.open_table(table).unwrap().range_owned(..).unwrap().map(move |row| (table, row.unwrap()));
@@ -55,9 +56,12 @@ fn pack<F: PaymentField>(state: &Path, payments: &[Payment<F>]) -> Result<Vec<u8
 #[test]
 fn a_state_that_is_read_in_part_packs_as_one_in_memory_does() {
     let (mut state, path, _folder) = saved::<Fr>(5000);
-    for count in [1, 300, 0, 70] {
+    for count in [1, 300, 0, 3000] {
         let payments = state.make_up_payments(1, count, None);
-        assert!(pack(&path, &payments).unwrap() == state.pack(&payments, PACKING).unwrap());
+        let mut packer = state.packer(PACKING);
+        // Large groups take other ways through the tree than small ones.
+        payments.chunks(200).for_each(|payments| packer.extend(payments).unwrap());
+        assert!(pack(&path, &payments).unwrap() == packer.finish());
         assert_eq!(State::load(&path).unwrap(), state);
     }
     assert_eq!(State::genesis(state.accounts(), 0).unwrap().checkpoint().root, state.checkpoint().root);
