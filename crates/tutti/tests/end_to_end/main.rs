@@ -65,6 +65,7 @@ mod restores;
 mod resuming;
 mod rewinding;
 mod rollup_circuit;
+mod rollup_operations;
 mod safe_defaults;
 mod scaling;
 mod separate_ledgers;
