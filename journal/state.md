@@ -51,7 +51,12 @@ The first row's gain is not the store's. The new commit has other changes to the
 The store's own gain is the growth down each column: a full batch over 2^24 accounts cost 8 to 12 s more than over 1,000, and now costs 4 to 6 s more, of which deeper paths are a part.
 The file grew from 3.0 to 3.9 GB in two batches, since redb frees a commit's old pages only later.
 
-@@SECOND@@
+That table is from before three more changes: a directory for searches in the tree's history, siblings that are merged on all threads, and a state that is freed on another thread.
+We timed those together, with the same batch's bytes, for `rollup` over two million accounts, on four IFMA threads at a load of 195. In three turns, user time fell from 7.7 or 8.4 s
+(once not measured) to 5.9 or 6.0, beside 1.2 s in the kernel. The wall time fell from 6.8, 7.2 and 7.9 s to 4.7, 5.8 and 5.6.
+
+A packer was killed 271 times within 0.4 s of its first write to the state. It left the old state 160 times, and the new one, with its batch, 111 times.
+
 ## Wrong guesses
 
 - We expected the store to be most of what is left. In a profile of `rollup` over two million accounts, with IFMA, the tree's formulas took 21%, searches in its history 12%, and lookups in tiles 5%. No function of redb's took 1%.
