@@ -115,6 +115,7 @@ These ran on points in the cache, in 3,000 turns on Zen 5. [The patch](attempts/
 | Two vectors in lockstep: as it was; with those factors | 0.92; 1.01 | 1.01; 1.04 |
 | The first row, with a slot's two products a column at a time | 1.07 | 1.06 |
 | That, beside the next slot's shared reduction | 1.03 | 1.08 |
+| Against the first row: the accumulators' offsets read from memory too; one accumulator until it is full | 0.98; 0.96 | 0.99; 0.93 |
 
 - **Wrong guess: that the reductions' long chains were the limit.** Interleaving them helps only the best times, when the sibling hyperthread is idle. It spills more, and so loses the medians.
 - **The same factors in whole elements lost:** 0.92 on a gate's formula, and 0.97 to 0.98 on key generation. Two vectors in lockstep share a constant's load, and reading it twice undoes that.
