@@ -275,6 +275,15 @@ of its own, and these are ratios of their CPU times. The quartiles then lie with
 
 BN254's column is the copies' gain by itself, since five limbs keep the old ladder. The first patch applies to `8d0b342f`, and the second to `7d0ced82`.
 
+Whole slices of 2^18 rows then shared a core in the same way, as two processes of the example `share`. Those ratios vary more, by about 3%.
+
+| A slice, times as fast, in separate runs | |
+|---|---|
+| Payments on BLS12-381, with copies | 1.04, 1.05, 0.99 |
+| The same with no copies, as a stand-in has | 1.07 |
+| `random` on BLS12-381 | 1.03, 1.04 |
+| `random` on BN254 | 1.00, 0.99, 1.04; and 0.97 in a build that was incremental |
+
 **The streamed MSM** has no scheduler. It reads a transposed key in order, starts each bucket from a known point, and puts aside the terms whose bucket is busy.
 One pass ends a batch and begins the next. In turns it had measured 1.12 (1.03 to 1.30), and the ladder alone 1.05. But it needs a second form of the key, serves only dense scalars on all copies,
 and lacks threads, equal points and a bound on what it puts aside. It never has to copy a first point, and that was probably much of its lead.
@@ -282,7 +291,8 @@ and lacks threads, equal points and a bound on what it puts aside. It never has 
 **Overlapped passes** keep the streamed MSM's single pass, under today's scheduler. An addition to a bucket of the batch before goes last, and spares return two batches later.
 That serves threads, any copies and equal points with no new case, and it gave the right sums on every skew that we tried. **Wrong guess: that the forward pass waits for its loads, and that
 the other pass's products would hide them.** Each step's share of the samples is its share of the instructions, loads or not. The sibling hyperthread takes half of the slots for dispatch, so time follows the instructions.
-Sorting out the late additions only adds some. Key generation did gain 1.05 to 1.09 from that loop, and the sums of sets 1.13 to 1.29.
+Sorting out the late additions only adds some. We could not repeat the race on a quiet host with IFMA, nor with an MSM on every core, where streaming might do better.
+Key generation did gain 1.05 to 1.09 from that loop, and the sums of sets 1.13 to 1.29.
 
 What is left is flat: the adder has 2,700 instructions for its 1,256 IFMA, inversions are 5% of an MSM, and the scheduler 3%. The second patch also has the sorted MSM
 with Eisenstein digits, which measured 1.05 (0.91 to 1.32) with the ladder.

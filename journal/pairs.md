@@ -102,7 +102,18 @@ That is every stand-in. It is also every busy worker, since a key's copies take 
 The MSMs' rows include [the copies that are fetched ahead](msm.md#the-ladder-limb-by-limb-and-no-streaming), which are worth under 1% here. On Zen 5 old and new shared one core at the same time. On Zen 3 each of 32
 processes ran them in turns, and an MSM took about 1,000 ms with copies, and 1,200 without.
 
-A key is converted in place when it is loaded, on one thread, in about a tenth of an MSM's time. `PreparedBases` is the type that may be in either form, so the ceremony's `Bases` never are.
+Whole slices of 2^18 rows ran on that Zen 3 as 32 processes of the example `share`, eight of each kind, in turns with `1ddb9927`. These are the medians in seconds, for three runs.
+
+| A slice | Before | After | Times as fast |
+|---|---|---|---|
+| Payments on BLS12-381, with no copies | 13.6, 13.1, 13.0 | 11.9, 11.7, 11.1 | **1.14, 1.12, 1.17** |
+| The same with copies | 9.6, 9.2, 8.0 | 9.6, 8.6, 8.3 | 1.00, 1.08, 0.95 |
+| `random` on BLS12-381, with copies | 9.9, 9.9, 8.8 | 10.8, 9.7, 8.8 | 0.92, 1.03, 1.00 |
+| `random` on BN254 | 8.2, 7.9, 7.5 | 8.1, 8.0, 7.4 | 1.02, 0.99, 1.01 |
+
+The two middle rows show no gain, and cannot resolve 7%: those processes made their copies first, and then ran while the others were ending. All the processes together took 0.90 of the CPU.
+
+A key is converted in place when it is loaded, on one thread, in about a tenth of an MSM's time with AVX2. With AVX-512F it takes a few MSMs to win that back. `PreparedBases` is the type that may be in either form, so the ceremony's `Bases` never are.
 
 ### What gained nothing
 

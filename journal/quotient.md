@@ -83,8 +83,9 @@ counted from its NTTs, on BN254.
 
 The difference is the template's polynomials on the coset of `α`, which a worker makes once. The rest is the witness, `z`, and ten NTTs that no worker could have done before `α` was known.
 
-**But tasks that began together shared none of that.** Each filled in the polynomials that no other had begun, and then worked out all the others again, since it looked in the cache only at its start.
-So eight cores took as long as one. A task now looks again after each polynomial that it reads, and it still never waits. The same holds for a cold template in round 3.
+**But tasks that began together shared little of that.** Each filled in the polynomials that no other had begun, and then worked out all the others again, since it looked in the cache only at its start.
+A task now looks again after each polynomial that it reads, and it still never waits. Seven stand-ins on seven threads took 69 to 81 NTTs to that coset, in four batches. They now take 37, which is the least
+possible. Their mean opening went from between 540 and 950 ms to between 450 and 550, on a crowded host. A cold template in round 3 has the same cure, but there we measured no clear gain.
 
 | Counted, and not built | Why not |
 |---|---|
