@@ -4,7 +4,7 @@
 
 **A crowded fleet works for throughput, and small batches pass a large one. In the simulator, fifteen of sixteen queues then keep 10 to 12 s through the loss of the leader's zone, and nothing is refused.
 The largest rollup misses both aims, a p99 of 10 s and no wait over 22 s: it waits up to 38 s.** The tables before [the last section](#where-the-core-seconds-go) are from before that section's changes.
-[A real fleet](slot-run.md) has since run this load, with cheaper batches and shorter waits.
+[A real fleet](slot-run.md) has since run this load, with cheaper batches and shorter waits. `slots` now plays that run, and [crowding is now decided for each batch](tail.md).
 
 ## The run
 

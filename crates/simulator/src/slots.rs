@@ -1,5 +1,5 @@
 //! Sixteen rollups want a proof in every slot, while machines fail: `bench/scenarios/sixteen-rollups.toml`, in the shapes
-//! and at the costs of its real run. journal/slowest-batches.md compares the two.
+//! and at the costs of its real run. journal/tail.md compares the two.
 
 use std::ops::Range;
 use std::time::Duration;

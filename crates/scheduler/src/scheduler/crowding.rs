@@ -1,7 +1,7 @@
 //! Whether a batch ends as soon as it can, or takes as few cores as it can.
 //!
 //! The first costs cores: they help one task at a loss, wait for a challenge, and repeat a late worker's tasks. That is free
-//! while no other batch presses behind it. A *crowded* batch cannot afford it: journal/slowest-batches.md.
+//! while no other batch presses behind it. A *crowded* batch cannot afford it: journal/tail.md.
 
 use std::collections::BTreeSet;
 
