@@ -73,7 +73,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 
 | Scheduling | Because | The price |
 |---|---|---|
-| [Only a batch with another behind it saves cores, and a slow zone is dropped at once](tail.md) | in the simulator, every wait then stays within 10 s on 72 machines | a margin of under half a second |
+| [Only a batch with another behind it saves cores, and a slow zone is dropped at once](tail.md) | in the simulator, 19 seeds of 20 then keep every wait within 10 s on 72 machines | no margin: the other takes 10.13 s |
 | [A crowded fleet works for throughput, and small batches pass a large one](slowest-batches.md) | in the simulator, 15 of 16 queues then keep 12 s through the loss of a zone | the largest rollup waits up to 38 s |
 | [Rollups share a fleet, earliest deadline first](queues.md) | one rollup leaves a large fleet idle most of the time | about 1,500 lines, and only one large set of keys is warm |
 | [A batch is proven while it fills](streaming.md) | two fifths of the work needs no challenge | a client must keep the body until its answer |

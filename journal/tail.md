@@ -2,7 +2,8 @@
 
 *2027-01-10.*
 
-**In the simulator, sixteen rollups with the circuit `rollup` keep every wait within 10 s on 72 machines, though the leader's zone turns slow and is then lost. The margin is under half a second, and no real fleet has run it.**
+**In the simulator, sixteen rollups with the circuit `rollup` nearly always keep every wait within 10 s on 72 machines, though the leader's zone turns slow and is then lost.** Of 20 seeds that nothing was tuned on, 19 did, and the other's worst wait was 10.13 s.
+Their worst waits average 8.8 s, and nothing was refused (`slots --faults zone --from 1000 --seeds 20`). No real fleet has run it.
 The largest gain came from making [crowding](slowest-batches.md) a property of each batch. A lone batch's idle time fell by a third, and the aim was a half.
 
 ## The simulator
@@ -79,7 +80,7 @@ The 5,200 keys are nearly all the successors' own. A lost zone now moves 800 key
 ## Would forwarding the replies to the standbys still gain?
 
 Yes. When the leader's zone is cut off, the worst wait is 8.85 s, and 9.17 s in the worst seed. If the same scheduler goes on after a pause of 0.45 s, as a standby with every reply would at best, those are 7.51 and 8.16 s. The busiest worker's bytes fall from 53 KB to 34 KB.
-So up to 1.3 s is left. The aim is met without it, so it was not built. It is the next step if a real fleet misses.
+So up to 1.3 s is left. It was not built. It is the next step, since the slowest seeds are those whose fault comes late in a proof, when the most replies are lost.
 
 ## What failed
 
