@@ -160,4 +160,4 @@ A file in the place of a copy's folder stops the ledger with 503, and is not men
 | The repeat of a lost batch gets a new id | Yes. Exactly two stored exchanges are left out, and each has an assertion of its own |
 | `archive-damaged` spares one member's snapshot and its journal's head | A little less: no trial now damages those on every member. That needs `init --new-archive`, as the docs say, and `archive-empty` has that cure |
 | The liar in `bytes_sent` is `stuck`, and not `stale` | Yes for tracing a wrong sum. The stale liar's case is an expected failure now. The harness and `hiding` still draw stale liars, and so can meet that bug by chance |
-| A cancelled batch waits again after a restore, and its `stats` may differ | Yes, but for just that. The trial now forces the case, and the checker's own tests refuse each wider excuse |
+| A cancelled batch waits again after a restore, and its `stats` may differ | Yes, but for just that. The trial now forces the case, and the checker's own tests refuse each wider excuse. If no client had read the first failure, the check of fencing still raised a false alarm, in one trial of four |

@@ -116,8 +116,9 @@ worst, in milliseconds. The columns are three runs, on successive versions.
 The targets were gaps under a second, and a median create under 10 ms beside those bodies. Both hold, but not for the creates that fall within
 an upload on the crowded machine. All three members then write 1.2 GB to the one disk.
 
-**Memory is not quite level.** Over five minutes of those bodies, the members had 63 to 75 MiB resident after two minutes, and 64 to 88 MiB at
-the end. I did not run an hour. A pack's bytes take no memory, but its names do: from 2,000 to 20,000 packs, which is five million entries, a
+**Memory is not quite level.** Over an hour of those bodies, under a load of 70 to 170, the members had 54 to 63 MiB resident after two minutes, 54 to 83 after thirty, and
+76 to 101 at the end, with 104 at most. So they still gained 4 to 22 MiB in the second half, by a cause that was not traced. A create took 2.1 ms at the median, and 2 s at worst.
+An earlier run under `nice` ended after nine minutes, when no member led for 2 s. A pack's bytes take no memory, but its names do: from 2,000 to 20,000 packs, which is five million entries, a
 member grew from 21 to 50 MiB with one heap (`MALLOC_ARENA_MAX=1`), and from 27 to 100 MiB with an arena for each of four threads.
 
 ## Limits

@@ -89,7 +89,7 @@ Those runs confirmed 433,070 batches, 90,299 terms, 12,949 repairs, 7,890 restor
 wanted the slots freed of a pack that a restore had left not yet due. It passes since that was put right.
 
 Two later runs, from 400,000 and from 500,000, were stopped before their ends, and each had passed at least 10,400 seeds. They found [three bugs](checks.md#the-second-check), all in commands.
-So the rest of the 200,000 is worth running. The second had `ledger mend` among its faults.
+So the rest of the 200,000 is worth running. The second had `ledger mend` among its faults. After the fixes, the 2,000 from 600,000 passed.
 
 Seeds alone are a weak net for narrow races. The first 100 catch 16 of the 35 mutants, and none of those that drop a check of the boundary. So the scripts carry that proof.
 
