@@ -16,6 +16,29 @@ and a fleet with no time to spare never won the second back. Before it could beg
 After a fault at the seal, what must remain is the election, the bytes that only the lost leader had, and the batch's late work. With chunks of 1 MiB those bytes take 8 ms at 1 Gbit/s. So "no byte twice" is not
 reached: a client sends again the part of a chunk that had not been passed on, and whatever it wrote to the dead leader. Flushing short chunks would save at most those 8 ms, for more objects in the archive. Not built.
 
+## What each step gains
+
+`tutti-hollow --slices 512 --workers 64 --body-mb 40 --fill-time 12 --split-ms 10 --threads 4` has three real coordinators with a folder, and workers that sleep. The 10 ms for each MB that is split are an assumption.
+[A patch](attempts/resuming-steps.patch) switches the steps, so *none* is today's program with today's election. All rows ran at once, **on 32 cores with a load average of 70 to 190**, so differences under about half
+a second are noise. Each cell is the median of three waits from the seal to the proof, in seconds, with the worst. A calm batch took 0.81 to 0.95 s in every row.
+
+| Steps, with a client at 1 Gbit/s | Killed 0.3 s before the seal | at the seal | 0.1 s after | Frozen 0.3 s before | at the seal | 0.1 s after | MB sent again | MB stored |
+|---|---|---|---|---|---|---|---|---|
+| none | 2.29 (2.99) | 3.13 (4.27) | 1.81 (1.85) | 3.15 (3.73) | 3.09 (3.15) | 1.34 (1.40) | 40 | 199 |
+| only resuming | 2.58 (3.96) | 3.82 (4.26) | 1.38 (2.09) | 3.23 (5.98) | 3.01 (3.26) | 1.36 (1.41) | 1.2 | 199 |
+| only turning at once | 1.98 (3.66) | 2.90 (3.30) | 1.76 (1.95) | 2.11 (2.51) | 2.13 (2.31) | 1.21 (1.36) | 40 | 199 |
+| turning and resuming | 2.09 (3.51) | 2.49 (3.51) | 1.39 (2.11) | 2.42 (3.54) | 2.20 (2.30) | 1.25 (1.42) | 1.2 | 199 |
+| and the standby's split | 2.02 (2.53) | 2.51 (2.55) | 1.31 (1.35) | 1.60 (1.84) | 1.73 (1.90) | 1.03 (1.06) | 1.2 | 199 |
+| **and the carried chunks** | 1.20 (2.04) | 2.37 (2.58) | 1.04 (1.49) | 1.42 (2.76) | 1.49 (1.57) | 1.00 (1.05) | 1.2 | 82 |
+| none, at 100 Mbit/s | 4.50 (5.51) | 4.61 (4.76) | 1.50 (1.80) | 5.26 (5.35) | 5.20 (5.39) | 1.36 (1.65) | 40 | 199 |
+| **all, at 100 Mbit/s** | 1.41 (2.26) | 1.79 (2.04) | 1.31 (1.82) | 1.62 (1.73) | 1.53 (1.66) | 1.01 (1.08) | 1.2 | 82 |
+
+The last two columns are for a kill at the seal. *Stored* is what the two surviving coordinators wrote, which is 80 MB in a calm trial. Most batches were saved within 0.1 s of the seal, so the later faults met no upload.
+
+- **Resuming alone gains no time at 1 Gbit/s.** We had expected 0.3 s. But the split of the whole body takes as long as sending it, and ran beside that. Resuming is what lets the standby's split be used.
+- **A kill at the seal still added 1.4 s, and 1.0 s in the other row, against an aim of 0.7 s.** That was not explained. In a traced run of four kills with a fill of 2 s, the median from the seal to the id was 0.51 s, and the worst 1.19 s.
+  There, 0.06 to 0.49 s passed between the term's start and the use of the standby's split. In that time the prefix is hashed up to five times, by the client and two coordinators. Time this on a quiet machine first.
+
 ## What the client says
 
 | Option | |

@@ -1,14 +1,16 @@
 //! Noticing that the coordinator which has an upload is silent, slow or replaced, while another is not.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use reqwest::Method;
 use tokio::time::sleep;
 use tutti_api::{ROLE_HEADER, Role};
 
 use crate::Client;
-use crate::request::Request;
+use crate::request::{HEDGE_DELAY, Request};
 
 /// The pause between two questions to the coordinator that has an upload, to see that it is still there.
 pub(crate) const PROBE_PERIOD: Duration = Duration::from_millis(100);
@@ -35,6 +37,19 @@ pub(crate) enum Lag {
 }
 
 impl Client {
+    /// Looks for the leader and asks it first from now on, which saves a large batch one hop. It may find none.
+    pub async fn prefer_leader(&self) {
+        let all = || 0..self.urls.len();
+        // A coordinator that is silent may be a leader that is about to be replaced. So the others are asked again meanwhile.
+        let mut searches = FuturesUnordered::from_iter(all().map(|k| self.until_leading(k)));
+        let leader = tokio::select! {
+            leader = searches.next() => leader,
+            roles = join_all(all().map(|k| self.role_of(k))) => roles.iter().position(|&it| it == Some(Some(Role::Leader))),
+            () = sleep(HEDGE_DELAY) => None,
+        };
+        leader.inspect(|&leader| self.preferred.store(leader, Relaxed));
+    }
+
     /// Returns once a coordinator has stopped answering, or has become slow, and another has not.
     ///
     /// A coordinator owes an open batch no answer, so the upload itself cannot show that it is paused or cut off. It
@@ -103,13 +118,18 @@ impl Client {
 
     /// Gives the coordinator's role, if its answer has one.
     async fn until_ready(&self, coordinator: usize) -> Option<Role> {
-        let request = Request::get("readyz");
         loop {
-            let question = self.http_request(coordinator, &request, Method::GET, &request.path).timeout(PROBE_TIME_MAX);
-            if let Some(headers) = self.headers_of(question).await {
-                return Role::named(headers.get(ROLE_HEADER)?.as_bytes());
+            if let Some(role) = self.role_of(coordinator).await {
+                return role;
             }
             sleep(PROBE_PERIOD).await;
         }
+    }
+
+    /// Asks once. `None` if the coordinator is not ready.
+    async fn role_of(&self, coordinator: usize) -> Option<Option<Role>> {
+        let request = Request::get("readyz");
+        let question = self.http_request(coordinator, &request, Method::GET, &request.path).timeout(PROBE_TIME_MAX);
+        Some(self.headers_of(question).await?.get(ROLE_HEADER).and_then(|name| Role::named(name.as_bytes())))
     }
 }

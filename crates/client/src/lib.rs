@@ -38,12 +38,11 @@ mod request;
 mod resume;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
 use bytes::Bytes;
 pub use follow::Follower;
-use futures::{StreamExt, stream::FuturesUnordered};
 pub use open::BatchWriter;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 pub use queues::QueueSettings;
@@ -452,21 +451,6 @@ impl Client {
             _ => Some(self.urls[k].clone()),
         };
         futures::future::join_all((0..self.urls.len()).map(check)).await.into_iter().flatten().collect()
-    }
-
-    /// Looks for the leader and asks it first from now on, which saves a large batch one hop. It may find none.
-    pub async fn prefer_leader(&self) {
-        let request = Request::get(&self.in_queue("status"));
-        let mut answers: FuturesUnordered<_> = (0..self.urls.len()).map(|k| self.attempt(k, &request)).collect();
-        let search = async {
-            while let Some((coordinator, answer)) = answers.next().await {
-                let status = answer.ok().and_then(|body| serde_json::from_slice::<Status>(&body).ok());
-                if status.is_some_and(|status| status.leader == status.name) {
-                    return self.preferred.store(coordinator, Ordering::Relaxed);
-                }
-            }
-        };
-        let _ = tokio::time::timeout(request::HEDGE_DELAY, search).await;
     }
 }
 

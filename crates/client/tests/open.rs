@@ -148,6 +148,23 @@ async fn a_paused_coordinator_loses_the_batch_before_the_seal() {
     assert!(matches!(submitted.await.unwrap(), Err(Error::GaveUp { .. })));
 }
 
+#[tokio::test]
+async fn the_coordinator_that_says_it_leads_is_preferred_though_another_is_silent() {
+    let (paused, mut leader) = (Coordinator::start().await, Coordinator::start().await);
+    paused.is_paused.store(true, Ordering::Relaxed);
+    *leader.role.lock().unwrap() = "leader";
+    let client = client(&[&paused, &leader]);
+    // A search gives up after a time, which a starved machine may pass.
+    for _ in 0..3 {
+        client.prefer_leader().await;
+    }
+    let (mut writer, upload) = client.open_batch("key", false);
+    tokio::spawn(upload);
+    writer.write("one".into());
+    leader.receives("one").await;
+    assert!(paused.uploads.is_empty());
+}
+
 /// It answers at once, so only its role shows that it is of no use.
 #[tokio::test]
 async fn an_open_batch_goes_from_a_leader_that_is_cut_off_straight_to_the_next() {
