@@ -75,7 +75,7 @@ that the new leader sends each input again. An order that names an input by its 
 A `Term` names the uploads that its bidder holds. The new leader lists each copy's folder once, and sends what is missing. A chunk's name has its hash, so a different body under the same name is as safe as the same one.
 A `Drop` used to keep every carried upload for the whole term, so an abandoned body would have stayed on disk. It now spares a carried upload by its number, like any other, and the term gives one up after 15 s.
 
-Writing the test of a narrow link showed a fault: each upload kept eight chunks on their way to a copy, and each write had 10 s. So two bodies on a link of under 1.6 MB/s would time each other out. All uploads now share one window for each
+Writing the test of a narrow link showed a fault: each upload kept eight chunks on their way to a copy, and each write has 60 s. So two bodies on a link of 0.2 MB/s timed each other out. (We had guessed 10 s, and a first test on a wider link passed without the cure.) All uploads now share one window for each
 copy, which narrows with slow writes. Objects under a chunk's size pass it.
 
 ## One machine for a request's fate

@@ -70,7 +70,7 @@ async fn lead_behind(time_for_mib: Duration) -> (Arc<Narrow>, Ledger, Term) {
 
 #[tokio::test(start_paused = true)]
 async fn large_bodies_share_a_narrow_link_and_still_fail_soon_on_a_dead_one() {
-    let (archive, _ledger, term) = lead_behind(Duration::from_secs(2)).await;
+    let (archive, _ledger, term) = lead_behind(Duration::from_secs(5)).await;
     let saves = join_all(["one", "two"].map(|key| save_body(&term, "large", key, body(17)))).await;
     assert!(saves.iter().all(Result::is_ok), "{saves:?}");
     let (_dead, began) = (archive.link.lock().await, Instant::now());

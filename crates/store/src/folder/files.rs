@@ -19,7 +19,7 @@ use rustix::io::Errno;
 const PARTIAL: &str = ".tutti-partial-";
 /// A partial file of this age was left by a crash. If it was not, deleting it only fails that write.
 const PARTIAL_AGE_MAX: Duration = Duration::from_secs(300);
-/// The same for a part of a body, which must not outlast its batch. Its writer has given the write up by then, and repeats it.
+/// The same for a part of a body, which must not outlast its batch. A disk that is still writing it counts as hung by then.
 const PARTIAL_BODY_AGE_MAX: Duration = Duration::from_secs(10);
 /// A write begins again if a delete removes its new, empty folder. Each attempt that fails needs another such delete.
 const ATTEMPTS_MAX: usize = 64;
