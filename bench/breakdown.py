@@ -26,7 +26,7 @@ OWN, OTHER, BEFORE, BETWEEN, AFTER = USES = (
     "Idle, between its tasks",
     "Idle, waiting for other machines",
 )
-CAUSES = ("A slower machine", "More work", "Other batches", "A late start or a gap")
+CAUSES = ("A slower machine", "More work", "More of other batches", "A late start or a gap")
 CORES = {"Program": ("user", "nice"), "Kernel": ("system", "irq", "softirq"), "Disk": ("iowait",), "Stolen": ("steal",), "Idle": ("idle",)}
 
 Row = dict[str, float]
