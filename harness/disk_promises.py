@@ -43,17 +43,33 @@ def without_what_was_given_up(events: list[Event]) -> list[Event]:
     return [event for event in events if not any(is_excused(event, restore) for restore in restores)]
 
 
-def no_answer_is_stale(history: History) -> Iterator[Violation]:
-    """After a restore, a cancelled batch waits once more, and the later ids take their turns behind that batch."""
-    restore = next(iter(history.events["restore"]), {"at": 0, "cancelled": []})
-    waiting = [batch_id for batch_id in restore["cancelled"] if restore["last_safe"] < batch_id <= restore["last_id"]]
-    earlier, later = copy.copy(history), copy.copy(history)
-    earlier.http = [call for call in history.http if call["began"] < restore["at"]]
-    later.http = [call for call in history.http if call["began"] >= restore["at"]]
-    still_done = lambda call, done: min([done, *(batch_id - 1 for batch_id in waiting if call["at"] < restore["at"])])
-    later.done = HighWater((call, still_done(call, done)) for call, _, done in history.facts())
-    yield from promises.no_answer_is_stale(earlier)
-    yield from promises.no_answer_is_stale(later)
+def on_each_side_of_a_restore(history: History) -> Iterator[Violation]:
+    """After a restore, a cancelled batch waits once more, and the later ids take their turns behind that batch.
+
+    So the checks that take `last_published` to only grow judge each side by itself, from that batch on.
+    """
+    for side in split(history):
+        yield from promises.no_answer_is_stale(side)
+        yield from promises.deposed_leaders_do_nothing(side)
+
+
+def split(history: History) -> list[History]:
+    if not history.events["restore"]:
+        return [history]
+    [restore] = history.events["restore"]
+    waiting = (batch_id for batch_id in restore["cancelled"] if batch_id > restore["last_safe"])
+    first_open, at = min([*waiting, restore["last_id"] + 1]), restore["at"]
+    sides = [copy.copy(history), copy.copy(history)]
+    for side, is_later in zip(sides, (False, True)):
+        side.http = [call for call in history.http if (call["began"] >= at) == is_later]
+        side.statuses = side.answers("/v1/status")
+        side.outcomes = {
+            batch_id: first["outcome"]
+            for batch_id, (first, *_) in history.versions.items()
+            if (batch_id >= first_open and first["at"] >= at) == is_later
+        }
+    sides[1].done = HighWater((call, min(done, first_open - 1) if call["at"] < at else done) for call, _, done in history.facts())
+    return sides
 
 
 def no_outcome_is_forgotten(history: History) -> Iterator[Violation]:
@@ -104,8 +120,7 @@ CHECKS = [
     promises.every_id_has_a_sender,
     promises.cancels_tell_the_truth,
     promises.outcomes_are_ordered_and_final,
-    no_answer_is_stale,
-    promises.deposed_leaders_do_nothing,
+    on_each_side_of_a_restore,
     promises.answers_keep_to_the_interface,
     promises.nodes_behave,
     operation_promises.a_revoked_name_stays_out,

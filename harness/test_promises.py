@@ -99,13 +99,28 @@ class Restores(unittest.TestCase):
         def judge(*done, code="cancelled"):
             restore = {"event": "restore", "at": 10, "snapshot_at": 5, "last_safe": 3, "last_id": 9}
             failed = {"event": "outcome", "at": 20, "outcome": {"batch_id": 6, "code": code}}
-            statuses = [answer("/v1/status", last_accepted=9, last_published=last) for last in (8, *done)]
+            statuses = [answer("/v1/status", last_accepted=9, last_published=last, epoch=1, leader="a") for last in (8, *done)]
             statuses = [status | {"began": 9 + 2 * n, "at": 9.5 + 2 * n} for n, status in enumerate(statuses)]
             events = disk_promises.without_what_was_given_up([restore, failed, *statuses])
-            return broken(disk_promises.no_answer_is_stale, *events)
+            return broken(disk_promises.on_each_side_of_a_restore, *events)
 
         self.assertEqual(judge(5, 9), [])
         self.assertEqual([judge(4), judge(5, code="invalid"), judge(9, 5)], [["stale"]] * 3)
+
+    def test_an_outcome_is_held_against_the_leaders_on_its_own_side(self):
+        def judge(author, at):
+            restore = {"event": "restore", "at": 10, "snapshot_at": 5, "last_safe": 3, "last_id": 9}
+            failed = {"event": "outcome", "at": at, "outcome": {"batch_id": 6, "code": "cancelled", "stats": {"leader": author}}}
+            again = failed | {"at": 20, "outcome": failed["outcome"] | {"stats": {"leader": "b", "total_ms": 1}}}
+            statuses = [
+                answer("/v1/status", last_accepted=9, last_published=last, epoch=epoch, leader=leader) | {"began": began, "at": began + 0.5}
+                for began, last, epoch, leader in [(6, 5, 1, "a"), (8, 8, 1, "a"), (11, 5, 99, "b"), (13, 9, 99, "b")]
+            ]
+            events = disk_promises.without_what_was_given_up([restore, failed, again, *statuses])
+            return broken(disk_promises.on_each_side_of_a_restore, *events)
+
+        self.assertEqual(judge("a", at=7) + judge("b", at=12), [])
+        self.assertEqual([judge("b", at=7), judge("a", at=12)], [["fencing"]] * 2)
 
 
 class Readiness(unittest.TestCase):

@@ -77,6 +77,7 @@ The disk trial `both-empty` once found a "second outcome" for two ids, which dif
 and three tests pin that. The trial's checker knew only of lost ids, and the trial met the case only when a slow machine had a backlog.
 
 **Fix.** Both trials with a restore now force the case, and then failed every time. Forcing it showed a second gap in the checker: until that batch has failed again, `last_published` is back before it.
-The checker now allows those two things, once, and for cancelled ids after the snapshot only. Its own tests plant ten near misses.
+The checker now allows those two things, once, and for cancelled ids after the snapshot only. The check of who led had the same gap, which a second reader's run found.
+The checker's own tests plant twelve near misses.
 
 **Rejected:** showing a cancelled batch as lost. The checker would need no case, but a client is told to send a lost batch again.
