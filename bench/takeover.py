@@ -31,7 +31,7 @@ from pathlib import Path
 from typing import Any
 
 SETUP = "--curve bn254 --circuit random-plain --slices 16 --rows-log2 10"
-MACHINES, WORKERS, CALM_BATCHES = range(3), 6, 11
+MACHINES, WORKERS, CALM_BATCHES = range(3), 6, 3
 OUTSIDE = 3  # The network of the workers and the client.
 INSIDE = "TAKEOVER_BENCH_ISOLATED"
 PATIENCE_S = 180
@@ -236,17 +236,19 @@ class Cluster:
 
 @dataclass
 class Trial:
+    calm_s: float
     added_s: float
     was_saved: bool
     """Whether the struck leader had saved the batch."""
     steps_s: dict[str, float]
 
 
-def try_once(cluster: Cluster, fault: str, calm_s: float) -> Trial | None:
+def try_once(cluster: Cluster, fault: str) -> Trial | None:
     """`None` if the batch had its proof before the fault."""
     if fault == "slow":
         cluster.restart_coordinators()
     leader, waits = cluster.gather_leaders(), list[float]()
+    calm_s = statistics.median(cluster.prove() for _ in range(CALM_BATCHES))
     client = threading.Thread(target=lambda: waits.append(cluster.prove()))
     began = time.time()
     client.start()
@@ -257,20 +259,20 @@ def try_once(cluster: Cluster, fault: str, calm_s: float) -> Trial | None:
     others = [k for k in MACHINES if k != leader]
     steps = {step: at - struck for step, words in STEPS.items() for at in cluster.logged(words, struck, others)[:1]}
     was_saved = any(at < struck for at in cluster.logged("saved", began, [leader]))
-    return Trial(waits[0] - calm_s, was_saved, steps) if "publishes" in steps or waits[0] > 2 * calm_s else None
+    was_struck = "publishes" in steps or waits[0] > 2 * calm_s
+    return Trial(calm_s, waits[0] - calm_s, was_saved, steps) if was_struck else None
 
 
 def time_faults(cluster: Cluster, faults: list[str], count: int) -> None:
     for fault in faults:
-        cluster.leader_once_whole()
-        calm_s, trials = statistics.median(cluster.prove() for _ in range(CALM_BATCHES)), list[Trial]()
+        trials = list[Trial]()
         while len(trials) < count:
-            trials.extend(filter(None, [try_once(cluster, fault, calm_s)]))
+            trials.extend(filter(None, [try_once(cluster, fault)]))
         saved, unsaved = ([it.added_s for it in trials if it.was_saved == was] for was in (True, False))
         steps = (f"{step} {spread([it.steps_s[step] for it in trials if step in it.steps_s])}" for step in STEPS)
         each = (" ".join(f"{1e3 * added:.0f}" for added in sorted(group)) for group in (saved, unsaved))
         added = f"{spread(saved + unsaved)} ({' | '.join(each)})"
-        print(f"{fault}: calm {1e3 * calm_s:.0f}, adds {added};", *steps, flush=True)
+        print(f"{fault}: calm {spread([it.calm_s for it in trials])}, adds {added};", *steps, flush=True)
     print("All are ms, and a pair is median/worst. Batches before the bar had been saved. Steps count from the fault.")
 
 
