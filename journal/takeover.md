@@ -1,4 +1,4 @@
-# The loss of the leader costs under half a second
+# The loss of the leader costs about 0.4 s
 
 *2027-01-10.*
 
@@ -12,16 +12,65 @@ The aim was 0.7 s at the median and 1 s at worst, for a killed, frozen or cut-of
 
 ## The method
 
-`bench/takeover.py faults` gives each coordinator a network namespace, which its member shares. Six workers prove a batch of 16 small slices, which `tutti submit --wait` sends. The leader's machine is struck at a random moment of that wait, whether or not the batch is saved yet.
+`bench/takeover.py faults` gives each coordinator a network namespace, which its member shares. Six workers prove a batch, by default of 16 small slices, which `tutti submit --wait` sends. The leader's machine is struck at a random moment of that wait, whether or not the batch is saved yet.
 With members, their leader is first moved to that machine. *Zone* also freezes a third of the workers, and *slow* gives the machine round trips of 200 ms. The figure is the wait, less the median of the three calm ones before it.
 
-RESULTS
+## Results
+
+[The figures](../bench/results/figures.md#the-loss-of-the-leader) are for 8 tiny slices. **The medians meet the aim. The worst waits meet it with a folder, and miss it twice with members,** by 52 and 213 ms.
+No quiet machine was to be had, so every run shared 32 cores with builds and tests. With the default batch, at 4 to 7 busy threads a core, calm waits ranged up to 3.2 s, and that noise hides the worst that a fault adds.
+Each cell is the median and the worst of 20 trials, in ms.
+
+| The default batch | Added, with a folder | With members | The first round starts, with a folder | With members |
+|---|---|---|---|---|
+| killed | 202; 1,292 | 287; 2,051 | 179; 540 | 352; 886 |
+| frozen | 492; 1,512 | 599; 1,393 | 385; 564 | 666; 1,028 |
+| cut off | 430; 1,616 | 559; 1,961 | 405; 701 | 447; 809 |
+| zone | 714; 2,081 | 594; 1,750 | 445; 775 | 490; 1,021 |
+| slow | 446; 2,067 | 541; 2,140 | 470; 924 | 572; 1,155 |
+
+In an earlier run at 3 to 4 threads a core, the three faults added -147, 288 and 328 with a folder, and 159, 185 and 282 with members. The worst were 188, 497 and 977, and 491, 1,040 and 1,022. That run timed its calm batches only at its start, and the load then fell.
+With 64 payments, which took 10 s there, a frozen leader added 53 ms at the median of six trials, which ranged from -0.9 to 5.0 s. The first round started after 439 ms, and workers go on computing meanwhile.
+
+### Where the time goes
+
+These are differences of medians, for a frozen leader and the tiny batch, in ms.
+
+| Part | With a folder | With members | The floor |
+|---|---|---|---|
+| Silence, from the fault to the bid | 323 | 330 | 300: the 350, less half a period |
+| The survey, the `Term`, and the scheduler's start. The keys are open already | 18 | 50 | two synced writes; with members, their election and their client's 50 ms |
+| Workers' inventories, and the batch's body or its upload | 14 | 28 | one round trip |
+| The replay of kept replies, and the rest | 15 | 1 | a round trip for each round that had ended |
+
+Detection is thus four fifths of what is left.
+
+### Each step's gain
+
+| Step | Before | After | How it was timed |
+|---|---|---|---|
+| A silence of 350 ms, in place of 500 | a bid after 439 to 468 ms | 296 to 330 | medians of runs |
+| The bid gives a silent mirror no 20 ms of grace, and a bound ledger is not bound again, which took a fresh check | 34 to 41 ms from the bid to the lead | 8 to 20 | differences of medians, with a folder; the two were not timed apart |
+| Once most workers have come, the rest get as long again, and at least 50 ms | 305 ms with a zone lost | 55 | on the scheduler's own clock. Real processes took 49 to 96 ms from the lead to the first round |
+| A standby looks for a dead process every 10 ms, in place of 25 | a bid after 45 to 47 ms | 27 to 32 | medians of runs at like loads |
+| The client and a forwarding standby turn to the new leader at its first word | 691 to 1,003 ms added to a batch that was not yet saved | about 380 with a folder | with the steps above |
+
+**A wrong guess.** I blamed the client's hedge delay when unsaved batches waited 270 ms longer with members. But `tutti submit` looked for the leader by asking for the status, and the status waits 250 ms for a frozen member.
+All 21 trials that struck at the client's start showed that. The figures include it. The worst trial with a killed member led only after 734 ms, and was not traced.
 
 ## What the quick detection costs
 
 `bench/takeover.py calm` ran five clusters beside builds and tests on 32 cores, with a small batch every 5 s, and their files on the busy disk.
 
-SOAK
+| Silence | Heartbeats every | Archive | Needless changes of leader in an hour |
+|---|---|---|---|
+| 500 ms | 100 ms | folder | 0 |
+| **350 ms** | 100 ms | folder | PENDING |
+| **350 ms** | 100 ms | members | PENDING |
+| 350 ms | 50 ms | folder | 0 |
+| 200 ms | 50 ms | folder | 1. Its batch was back at its round 0.2 s later |
+
+There were 3.4 busy threads for each core at the median, and 7.6 at most. No leader was found slow. The program had the stalls' clock and the three spans, but did not yet count an unanswered heartbeat as a slow one.
 
 **Why not 0.2 s, then.** One lost packet delays a heartbeat by TCP's 200 ms, on top of the period of 100 ms. Members take 0.22 to 0.3 s to replace their own leader, so with them nothing more would be gained.
 And no run here had a process that stood still by itself, as in a virtual machine that is being moved. The other price is that coordinators need round trips under 0.3 s, since each heartbeat waits for the answer to the last.
