@@ -56,7 +56,7 @@ Detection is thus four fifths of what is left.
 | The client and a forwarding standby turn to the new leader at its first word | 691 to 1,003 ms added to a batch that was not yet saved | about 380 with a folder | with the steps above |
 
 **A wrong guess.** I blamed the client's hedge delay when unsaved batches waited 270 ms longer with members. But `tutti submit` looked for the leader by asking for the status, and the status waits 250 ms for a frozen member.
-All 21 trials that struck at the client's start showed that. The figures include it. The worst trial with a killed member led only after 734 ms, and was not traced.
+All 21 trials that struck at the client's start showed that. The figures include it, though the client now goes by the role that `/readyz` gives. The worst trial with a killed member led only after 734 ms, and was not traced.
 
 ## What the quick detection costs
 
@@ -65,8 +65,8 @@ All 21 trials that struck at the client's start showed that. The figures include
 | Silence | Heartbeats every | Archive | Needless changes of leader in an hour |
 |---|---|---|---|
 | 500 ms | 100 ms | folder | 0 |
-| **350 ms** | 100 ms | folder | PENDING |
-| **350 ms** | 100 ms | members | PENDING |
+| **350 ms** | 100 ms | folder | 0 |
+| **350 ms** | 100 ms | members | 0 |
 | 350 ms | 50 ms | folder | 0 |
 | 200 ms | 50 ms | folder | 1. Its batch was back at its round 0.2 s later |
 

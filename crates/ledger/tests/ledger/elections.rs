@@ -75,6 +75,24 @@ async fn a_leader_in_a_slow_zone_is_replaced_as_soon_as_a_silent_one_and_not_aga
     assert!(replaced.elapsed() >= Duration::from_secs(60));
 }
 
+/// The heartbeats of whichever coordinator leads queue behind the bodies that it sends.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the lead goes round")]
+async fn a_leader_that_fills_its_own_link_keeps_the_lead() {
+    let (rig, _term) = Rig::led(3).await;
+    rig.whole().await;
+    let mut terms = Vec::new();
+    for (leader, standby) in [(0, 1), (1, 2)] {
+        (0..3).for_each(|number| rig.hosts[number].delay_ms.store(if number == leader { 60 } else { 0 }, SeqCst));
+        sleep(Duration::from_secs(5)).await;
+        if !rig.ledger(standby).is_leader_slow() {
+            return;
+        }
+        terms.push(rig.ledger(standby).bid().await.unwrap());
+    }
+    panic!("known issue: the lead goes round");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_slow_standby_deposes_nobody_and_is_in_doubt_as_a_silent_one_is() {
     let (rig, _term) = Rig::led(3).await;
