@@ -37,6 +37,9 @@ Those are from `bench/takeover.py faults --only slow` and `handover`, on 32 core
 I had expected 500 ms in the first row. A confirmation puts all links' heartbeats in step, so the span ended just after one had left, and the verdict waited a whole period for the next.
 The three changes of the second row were not timed apart.
 
+**An uneven archive.** With calls of 0 to 60 ms for everybody, the simulator changed its leader in one calm run of three. Each side was judged by the quicker of its last two probes, and a standby's was often near zero.
+A standby now holds the leader's quicker probe against its own slower one.
+
 **Still open: a leader that fills its own link.** Its heartbeats queue behind the bodies, and each successor is as slow once it leads. With 100 Mbit/s, a FIFO of 50 to 250 ms and two clients with batches of 20 MiB, the leader changed four or five times in 30 s.
 One change was for plain silence, which no gap limits. Waits were 13 to 17 s, where the link allows 7. At 1 Gbit/s, with a FIFO of 12 ms, 27 batches of 40 MiB caused no change. The earlier design was not tried on such a link.
 A leader could say in its heartbeat that it is sending bodies, but a slow zone's leader sends them too.

@@ -318,8 +318,10 @@ impl Node {
             BTreeMap::from_iter(times)
         });
         let (status, silence) = (self.status.lock(), self.options.periods.silence);
+        // One quick probe shows nothing either, since a bucket's times vary widely.
+        let own_archive_time = status.archive_times.map(|[last, before]| last.max(before));
         let lag_of = |&other: &u8| {
-            let archive_times = archive_times.get(&other).copied().zip(status.archive_time());
+            let archive_times = archive_times.get(&other).copied().zip(own_archive_time);
             Some((other, status.delays.lag_of(other, silence, |at| self.awake_since(at), archive_times)?))
         };
         let lagging = status.delays.0.keys().filter_map(lag_of).collect();

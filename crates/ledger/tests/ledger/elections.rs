@@ -3,6 +3,9 @@
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, advance, sleep, timeout};
 
 use crate::rig::*;
@@ -117,6 +120,20 @@ async fn a_leader_whose_own_way_to_the_archive_is_slow_is_replaced() {
     rig.whole().await;
     rig.hosts[0].archive.spoil(|_, _| Some(Spoil::Slow(Duration::from_millis(200))));
     timeout(Duration::from_secs(4), until_accused(&rig)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_archive_that_is_uneven_for_everybody_deposes_nobody() {
+    let (rig, _term) = Rig::led(3).await;
+    rig.whole().await;
+    for (seed, host) in (0..).zip(&rig.hosts) {
+        let rng = Mutex::new(ChaCha8Rng::seed_from_u64(seed));
+        host.archive.spoil(move |_, _| Some(Spoil::Slow(Duration::from_millis(rng.lock().random_range(0..=80)))));
+    }
+    for _ in 0..12_000 {
+        sleep(Duration::from_millis(100)).await;
+        assert!(!rig.ledger(1).is_leader_slow() && !rig.ledger(2).is_leader_slow());
+    }
 }
 
 #[tokio::test(start_paused = true)]
