@@ -12,7 +12,7 @@ use tutti_files::{Access, Draft, Ending, Sink, Transaction};
 use crate::genesis::{self, Purpose};
 use crate::json::{self, Settings};
 use crate::pipe::Arrivals;
-use crate::state::StateKind;
+use crate::state::{StateKind, check_pages};
 use crate::{
     BlobError, Blobs, CheckpointWords, DEPTH, Escape, Invalid, PackError, Packable, Packer, Packing, Payment,
     PaymentField, RollupRules, Sealed, State, StateFile, Tally, Target, UndoLog, batch,
@@ -89,7 +89,7 @@ pub enum FileError {
          `tutti payments open` makes the openings of any blobs"
     )]
     StateBehind { error: Box<FileError> },
-    #[error("{} is damaged, or is not a payments state; restore it from a copy", .0.display())]
+    #[error("{} is damaged, or is not a state; restore it from a copy", .0.display())]
     Damaged(PathBuf),
     #[error("{} is a state of {found}, and not of {expected}; check the file's name and the command", .path.display())]
     OtherKind { path: PathBuf, found: String, expected: String },
@@ -262,7 +262,11 @@ pub fn escape_from_file(path: &Path, account: u32) -> Result<(Escape, Checkpoint
 }
 
 /// Reads all of a state's file, and fails if any of that is damaged. Other work notices only what it reads.
+///
+/// It takes turns with the commands that change the state.
 pub fn check_file(path: &Path) -> Result<(CheckpointWords, Tally), FileError> {
+    let _unchanging = StateFile::hold_still(path)?;
+    check_pages(path)?;
     with_any_state!(AnyState::load(path)?, |state| state
         .check_all()
         .map(|()| (state.checkpoint_words(), state.tally())))

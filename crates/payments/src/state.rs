@@ -240,6 +240,11 @@ impl<R: Rules> State<R> {
     }
 }
 
+/// Checks the parts of a state's file that [`State::check_all`] does not read. No save may come meanwhile.
+pub(crate) fn check_pages(path: &Path) -> Result<(), FileError> {
+    if flat::kind(path)?.is_some() { Ok(()) } else { store::check_pages(path) }
+}
+
 /// Which of its leaf's accounts this is.
 pub(crate) fn side<R: Rules>(account: u32) -> usize {
     account as usize % (1 << R::LEAF_HEIGHT)

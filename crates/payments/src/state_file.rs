@@ -1,6 +1,7 @@
 //! A state's file, which one command at a time may change.
 
 use std::fs::{File, TryLockError};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use tutti_files::follow_links;
@@ -30,6 +31,16 @@ impl StateFile {
             Ok(()) => Ok(file),
             Err(TryLockError::WouldBlock) => Err(FileError::InUse(path.into())),
             Err(TryLockError::Error(error)) => Err(FileError::Write { path: path.into(), error }),
+        }
+    }
+
+    /// Waits until nobody has the state, and keeps them out until the file that it gives is dropped. It writes nothing,
+    /// since a backup may be read-only. So it gives no file if no command has ever had the state.
+    pub(crate) fn hold_still(path: &Path) -> Result<Option<File>, FileError> {
+        let path = follow_links(path).with_added_extension("lock");
+        match File::open(&path).and_then(|lock| lock.lock_shared().map(|()| lock)) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            lock => lock.map(Some).map_err(|error| FileError::Read { path, error }),
         }
     }
 

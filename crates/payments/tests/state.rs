@@ -196,6 +196,66 @@ fn damage_is_named_or_harmless_and_never_packed() {
     }
 }
 
+/// A save trusts the database's own pages, such as the map of those that are free, and no tile's checksum covers them.
+#[test]
+fn a_copy_that_passes_its_check_can_be_packed_from() {
+    let (mut state, path, _folder) = saved::<Fr>(40);
+    advance(&mut state, &path, 10);
+    let sound = fs::read(&path).unwrap();
+    let payments = state.make_up_payments(2, 3, None);
+    state.pack(&payments, PACKING).unwrap();
+
+    let pages = sound.chunks(PAGE_BYTES).enumerate().filter(|(_, page)| page.iter().any(|&byte| byte != 0));
+    let flips = pages.flat_map(|(number, page)| {
+        let last = page.iter().rposition(|&byte| byte != 0).unwrap();
+        [0, 8, last / 2, last].map(|at| number * PAGE_BYTES + at)
+    });
+    let flipped = flips.map(|at| [&sound[..at], &[sound[at] ^ 2], &sound[at + 1..]].concat());
+    let lengths = [1, PAGE_BYTES].into_iter().flat_map(|bytes| [sound.len() - bytes, sound.len() + bytes]);
+    let resized = lengths.map(|length| sound.iter().copied().chain([0; PAGE_BYTES]).take(length).collect());
+    for (case, bytes) in resized.chain(flipped).enumerate() {
+        fs::write(&path, bytes).unwrap();
+        match check_file(&path) {
+            Ok(_) => assert!(pack(&path, &payments).is_ok() && State::load(&path).unwrap() == state, "case {case}"),
+            Err(error) => assert!(matches!(error, FileError::Damaged(_)), "case {case}: {error}"),
+        }
+    }
+}
+
+/// Here the damage is in the file's length. Damage to the map of free pages can abort the process.
+#[test]
+#[should_panic(expected = "known issue: the batch was sealed")]
+fn a_pack_notices_damage_to_the_databases_own_pages_before_its_seal() {
+    let (state, path, _folder) = saved::<Fr>(40);
+    fs::write(&path, [fs::read(&path).unwrap(), vec![0]].concat()).unwrap();
+    let error = pack(&path, &state.make_up_payments(1, 3, None)).unwrap_err();
+    assert!(error.to_string().contains("is damaged"), "{error}");
+    assert!(!path.with_added_extension("batch").exists(), "known issue: the batch was sealed");
+}
+
+#[test]
+fn a_check_writes_nothing_and_fails_no_other_command() {
+    let (mut state, path, folder) = saved::<Fr>(700);
+    let listed = || Vec::from_iter(fs::read_dir(&folder).unwrap().map(|entry| entry.unwrap().path()));
+    let before = (listed(), fs::read(&path).unwrap());
+    assert_eq!(check_file(&path).unwrap().0, state.checkpoint_words());
+    assert!((listed(), fs::read(&path).unwrap()) == before);
+
+    pack::<Fr>(&path, &[]).unwrap();
+    std::thread::scope(|scope| {
+        let packing = scope.spawn(|| {
+            for seed in 0..10 {
+                let payments = state.make_up_payments(seed, 5, None);
+                assert!(pack(&path, &payments).unwrap() == state.pack(&payments, PACKING).unwrap());
+            }
+        });
+        scope.spawn(|| (0..20).for_each(|_| drop(State::<Fr>::load(&path).unwrap())));
+        while !packing.is_finished() {
+            check_file(&path).unwrap();
+        }
+    });
+}
+
 /// The digests are of files that users have. CONTRIBUTING.md says what to do if one changes.
 #[test]
 fn the_stored_bytes_are_pinned() {

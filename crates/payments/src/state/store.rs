@@ -22,8 +22,8 @@ use bytes::BufMut;
 use rayon::prelude::*;
 use redb::backends::FileBackend;
 use redb::{
-    Builder, ConcurrencyMode, DatabaseError, ReadOnlyTable, ReadableDatabase, ReadableTable, TableDefinition,
-    WriteTransaction,
+    Builder, ConcurrencyMode, DatabaseError, ReadOnlyDatabase, ReadOnlyTable, ReadableDatabase, ReadableTable,
+    TableDefinition, WriteTransaction,
 };
 use rustc_hash::FxHashMap;
 use tutti_circuit::batch::Reader;
@@ -91,13 +91,7 @@ impl Opened {
     /// It changes the file only if a crash has cut a save short.
     pub fn new(path: &Path) -> Result<Self, FileError> {
         let open = || {
-            let transaction = match builder().open_read_only(path) {
-                Err(DatabaseError::RepairAborted) => {
-                    builder().open(path)?.close()?;
-                    builder().open_read_only(path)?.begin_read()?
-                }
-                database => database?.begin_read()?,
-            };
+            let transaction = open_to_read(&builder(), path)?.begin_read()?;
             let head = transaction.open_table(HEAD)?.get_owned(())?.ok_or_else(damaged)?;
             let (kind, head) = split_head(head.value()).ok_or_else(damaged)?;
             let tiles = [transaction.open_table(TILES[0])?, transaction.open_table(TILES[1])?];
@@ -120,6 +114,25 @@ impl Opened {
     }
 }
 
+/// Checks every page that the database uses. A save trusts those that have no tile, such as the map of the free pages.
+///
+/// redb checks them only while it keeps every writer out, so a save that comes meanwhile fails.
+pub(super) fn check_pages(path: &Path) -> Result<(), FileError> {
+    let mut reader = builder();
+    reader.set_concurrency_mode(ConcurrencyMode::ExclusiveWriter).set_check_integrity_on_open(true);
+    guarded(|| Ok(open_to_read(&reader, path)?.close()?)).map_err(|error| read_error(path, &error))
+}
+
+fn open_to_read(reader: &Builder, path: &Path) -> Result<ReadOnlyDatabase, DatabaseError> {
+    match reader.open_read_only(path) {
+        Err(DatabaseError::RepairAborted) => {
+            builder().open(path)?.close()?;
+            reader.open_read_only(path)
+        }
+        database => database,
+    }
+}
+
 /// Makes a new file in the place of whatever is at `path`.
 pub(super) fn create<R: Rules>(path: &Path, state: &State<R>) -> Result<(), FileError> {
     let fill = |file: &File| {
@@ -137,7 +150,10 @@ pub(super) fn create<R: Rules>(path: &Path, state: &State<R>) -> Result<(), File
 
 /// Takes a file that holds a state of the same kind to `state`, from wherever it is.
 pub(super) fn update<R: Rules>(path: &Path, state: &State<R>) -> Result<(), FileError> {
-    let write_error = |error| FileError::Write { path: path.into(), error: io_error(error) };
+    let write_error = |error| match error {
+        redb::Error::Corrupted(_) => FileError::Damaged(path.into()),
+        error => FileError::Write { path: path.into(), error: io_error(error) },
+    };
     let database = guarded(|| Ok(builder().open(path)?)).map_err(write_error)?;
     // No other save can come between this and the commit.
     let transaction = guarded(|| Ok(database.begin_write()?)).map_err(write_error)?;
