@@ -150,6 +150,7 @@ and a recovery that merges two histories has no right answer.
 - [Where the time goes](where-the-time-goes.md) on 72 machines with `rollup`: the cores are busy, and the long tail is a tenth of the wait.
 - [Sixteen rollups on separate machines](slot-run.md), with a proof due in every slot.
 - [What the fixes of recovery and of the archive cost in time](cost-of-the-fixes.md): about 6 ms for a replicated ledger's save.
+- [A model's attempt to forge against `rollup`, and to lose its state](rollup-checks.md). It found no forgery, and one bug in the state's file.
 - [Earlier checks of the promises](promise-checks.md). Cases that were aimed at one weakness found more bugs than runs with random faults did.
 
 ## Bugs, by their cause

@@ -12,7 +12,7 @@ use tutti_files::{Access, Draft, Ending, Sink, Transaction};
 use crate::genesis::{self, Purpose};
 use crate::json::{self, Settings};
 use crate::pipe::Arrivals;
-use crate::state::{StateKind, check_pages};
+use crate::state::{StateKind, check_before_saving, check_pages};
 use crate::{
     BlobError, Blobs, CheckpointWords, DEPTH, Escape, Invalid, PackError, Packable, Packer, Packing, Payment,
     PaymentField, RollupRules, Sealed, State, StateFile, Tally, Target, UndoLog, batch,
@@ -350,6 +350,7 @@ impl StateFile {
         make: impl FnOnce(&mut State<R>) -> Result<T, E>,
         keep: impl FnOnce(&T) -> Result<(), E>,
     ) -> Result<T, E> {
+        check_before_saving(self.path())?;
         let mut state = if self.path().exists() { State::open(self.path())? } else { first() };
         let before = state.snapshot();
         let made = make(&mut state);
@@ -395,6 +396,7 @@ fn pack<R: Packable>(
     packing: Packing,
     admit: impl FnOnce(&Bytes) -> Result<(), String>,
 ) -> Result<Packed, FileError> {
+    check_before_saving(files.state)?;
     let inputs = files.kept();
     let PackFiles { payments, out, .. } = files;
     let batch_file = if let Sink::File(path) = out { Some(path) } else { None };

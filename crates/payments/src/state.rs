@@ -1,5 +1,6 @@
 //! What the operator keeps between batches.
 
+mod bookkeeping;
 mod flat;
 mod store;
 mod tiles;
@@ -192,7 +193,7 @@ impl<R: Packable> State<R> {
 
     /// [`State::save`], with no record.
     pub(crate) fn write(&self, path: &Path) -> Result<(), FileError> {
-        if !path.is_file() || flat::kind(path)?.is_some() {
+        if is_written_afresh(path)? {
             return self.write_afresh(path);
         }
         let head = |state: &Self| (state.domain, state.tally, state.checkpoint());
@@ -243,6 +244,15 @@ impl<R: Rules> State<R> {
 /// Checks the parts of a state's file that [`State::check_all`] does not read. No save may come meanwhile.
 pub(crate) fn check_pages(path: &Path) -> Result<(), FileError> {
     if flat::kind(path)?.is_some() { Ok(()) } else { store::check_pages(path) }
+}
+
+/// Fails if a save would find the file at `path` damaged, whichever accounts it wrote. Call it before a batch is sealed.
+pub(crate) fn check_before_saving(path: &Path) -> Result<(), FileError> {
+    if is_written_afresh(path)? { Ok(()) } else { store::check_bookkeeping(path) }
+}
+
+fn is_written_afresh(path: &Path) -> Result<bool, FileError> {
+    Ok(!path.is_file() || flat::kind(path)?.is_some())
 }
 
 /// Which of its leaf's accounts this is.

@@ -198,7 +198,7 @@ fn damage_is_named_or_harmless_and_never_packed() {
 
 /// A save trusts the database's own pages, such as the map of those that are free, and no tile's checksum covers them.
 #[test]
-fn a_copy_that_passes_its_check_can_be_packed_from() {
+fn a_pack_spreads_no_damage_and_a_copy_that_passes_its_check_can_be_packed_from() {
     let (mut state, path, _folder) = saved::<Fr>(40);
     advance(&mut state, &path, 10);
     let sound = fs::read(&path).unwrap();
@@ -214,23 +214,31 @@ fn a_copy_that_passes_its_check_can_be_packed_from() {
     let lengths = [1, PAGE_BYTES].into_iter().flat_map(|bytes| [sound.len() - bytes, sound.len() + bytes]);
     let resized = lengths.map(|length| sound.iter().copied().chain([0; PAGE_BYTES]).take(length).collect());
     for (case, bytes) in resized.chain(flipped).enumerate() {
-        fs::write(&path, bytes).unwrap();
-        match check_file(&path) {
-            Ok(_) => assert!(pack(&path, &payments).is_ok() && State::load(&path).unwrap() == state, "case {case}"),
-            Err(error) => assert!(matches!(error, FileError::Damaged(_)), "case {case}: {error}"),
+        fs::write(&path, &bytes).unwrap();
+        let checked = check_file(&path);
+        assert!(matches!(checked, Ok(_) | Err(FileError::Damaged(_))), "case {case}: {checked:?}");
+        let are_accounts_whole = State::<Fr>::load(&path).is_ok();
+        match pack(&path, &payments) {
+            Ok(_) => assert!(!are_accounts_whole || State::load(&path).unwrap() == state, "case {case}"),
+            Err(FileError::Damaged(_)) => assert!(checked.is_err() && fs::read(&path).unwrap() == bytes, "case {case}"),
+            Err(error) => panic!("case {case}: {error}"),
         }
     }
 }
 
-/// Here the damage is in the file's length. Damage to the map of free pages can abort the process.
+/// The bit that changes here is harmless. One in a key can lead searches astray once the page has gained another key.
 #[test]
-#[should_panic(expected = "known issue: the batch was sealed")]
-fn a_pack_notices_damage_to_the_databases_own_pages_before_its_seal() {
-    let (state, path, _folder) = saved::<Fr>(40);
-    fs::write(&path, [fs::read(&path).unwrap(), vec![0]].concat()).unwrap();
-    let error = pack(&path, &state.make_up_payments(1, 3, None)).unwrap_err();
-    assert!(error.to_string().contains("is damaged"), "{error}");
-    assert!(!path.with_added_extension("batch").exists(), "known issue: the batch was sealed");
+#[should_panic(expected = "known issue: the page was trusted")]
+fn a_save_trusts_no_damaged_page_of_the_tiles_index() {
+    const INNER_PAGE: u8 = 2;
+    let (state, path, _folder) = saved::<Fr>(700);
+    let (sound, payments) = (fs::read(&path).unwrap(), state.make_up_payments(1, 3, None));
+    for start in (0..sound.len()).step_by(PAGE_BYTES).filter(|&start| sound[start] == INNER_PAGE) {
+        let mut bytes = sound.clone();
+        bytes[start + 1] ^= 1;
+        fs::write(&path, bytes).unwrap();
+        assert!(check_file(&path).is_ok() || pack(&path, &payments).is_err(), "known issue: the page was trusted");
+    }
 }
 
 #[test]

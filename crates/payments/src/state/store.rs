@@ -22,15 +22,15 @@ use bytes::BufMut;
 use rayon::prelude::*;
 use redb::backends::FileBackend;
 use redb::{
-    Builder, ConcurrencyMode, DatabaseError, ReadOnlyDatabase, ReadOnlyTable, ReadableDatabase, ReadableTable,
-    TableDefinition, WriteTransaction,
+    Builder, ConcurrencyMode, Database, DatabaseError, ReadOnlyDatabase, ReadOnlyTable, ReadableDatabase,
+    ReadableTable, TableDefinition, WriteTransaction,
 };
 use rustc_hash::FxHashMap;
 use tutti_circuit::batch::Reader;
 use tutti_files::Access;
 
 use super::tiles::{Raw, Tile, Tree, is_lowest};
-use super::{State, StateKind, Tally};
+use super::{State, StateKind, Tally, bookkeeping};
 use crate::rules::{Leaf, Rules};
 use crate::tree::Place;
 use crate::{DEPTH, FileError, Funds};
@@ -114,7 +114,7 @@ impl Opened {
     }
 }
 
-/// Checks every page that the database uses. A save trusts those that have no tile, such as the map of the free pages.
+/// Checks every page that the database uses, by redb's own checksums.
 ///
 /// redb checks them only while it keeps every writer out, so a save that comes meanwhile fails.
 pub(super) fn check_pages(path: &Path) -> Result<(), FileError> {
@@ -123,14 +123,24 @@ pub(super) fn check_pages(path: &Path) -> Result<(), FileError> {
     guarded(|| Ok(open_to_read(&reader, path)?.close()?)).map_err(|error| read_error(path, &error))
 }
 
+/// Fails if [`update`] would refuse the file for damage to the database's own pages.
+pub(super) fn check_bookkeeping(path: &Path) -> Result<(), FileError> {
+    guarded(|| Ok(bookkeeping::check(path)?)).map_err(|error| read_error(path, &error))
+}
+
 fn open_to_read(reader: &Builder, path: &Path) -> Result<ReadOnlyDatabase, DatabaseError> {
     match reader.open_read_only(path) {
         Err(DatabaseError::RepairAborted) => {
-            builder().open(path)?.close()?;
+            open_to_write(path)?.close()?;
             reader.open_read_only(path)
         }
         database => database,
     }
+}
+
+fn open_to_write(path: &Path) -> Result<Database, DatabaseError> {
+    bookkeeping::check(path)?;
+    builder().open(path)
 }
 
 /// Makes a new file in the place of whatever is at `path`.
@@ -154,7 +164,7 @@ pub(super) fn update<R: Rules>(path: &Path, state: &State<R>) -> Result<(), File
         redb::Error::Corrupted(_) => FileError::Damaged(path.into()),
         error => FileError::Write { path: path.into(), error: io_error(error) },
     };
-    let database = guarded(|| Ok(builder().open(path)?)).map_err(write_error)?;
+    let database = guarded(|| Ok(open_to_write(path)?)).map_err(write_error)?;
     // No other save can come between this and the commit.
     let transaction = guarded(|| Ok(database.begin_write()?)).map_err(write_error)?;
     let old = Opened::new(path)?.into_state::<R>()?;
