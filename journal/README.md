@@ -152,6 +152,7 @@ and a recovery that merges two histories has no right answer.
 - [What the fixes of recovery and of the archive cost in time](cost-of-the-fixes.md): about 6 ms for a replicated ledger's save.
 - [A model's attempt to forge against `rollup`, and to lose its state](rollup-checks.md). It found no forgery, and one bug in the state's file.
 - [Earlier checks of the promises](promise-checks.md). Cases that were aimed at one weakness found more bugs than runs with random faults did.
+- [Checks of resuming, and of the quick takeover](takeover-checks.md). Faults at the seal broke nothing, and narrow links showed two bugs.
 
 ## Bugs, by their cause
 
