@@ -81,3 +81,14 @@ The checker now allows those two things, once, and for cancelled ids after the s
 The checker's own tests plant twelve near misses.
 
 **Rejected:** showing a cancelled batch as lost. The checker would need no case, but a client is told to send a lost batch again.
+
+## A standby that was not ready, and took uploads
+
+The harness cut a leader off from the members. That coordinator then said 503 on `/readyz`, and as a standby passed every upload on to the new leader, so the two disagreed for 40 s.
+The fault came with the one log, since a standby now learns of its leader without the archive. The check had passed by chance, whenever three uploads in a row met a full backlog.
+
+**Fix.** A standby with any trouble makes a fresh check before it takes an upload. Without the archive it could not tell what became of an upload whose leader is lost.
+
+## A log line that came before the write
+
+A test killed a lone coordinator once its log said "recorded the load", and the next start lacked that hint. The ledger writes hints a moment later, and may lose any. The test now waits for the file.

@@ -38,6 +38,22 @@ def a_standby_that_has_lost_the_archive_closes_a_revoked_workers_link(control):
 
 
 @fixed
+def a_standby_that_has_lost_the_archive_takes_no_upload(control: bool) -> tuple[bool, str]:
+    """A file replaces the standby's link to the archive, except in the control. Its `/readyz` must be true to the upload."""
+    cluster = start_with_a_mount_each()
+    cluster.give_the_lead_to(0)
+    cluster.start_worker("w0")
+    cluster.prove()
+    if not control:
+        run("rm mount-c1 && touch mount-c1")
+    ready = 200 if control else 503
+    wait_for(f"/readyz to say {ready}", lambda: cluster.call("GET", "/readyz", k=1).code == ready)
+    ask = cluster.insist if control else cluster.call
+    answer = ask("POST", "/v1/batches", cluster.generate(), k=1)
+    return answer.code == (202 if control else 503), f"/readyz says {ready}, and the upload gets {answer}"
+
+
+@fixed
 def a_leader_that_alone_cannot_reach_the_archive_gives_way(control: bool) -> tuple[bool, str]:
     """A file replaces the leader's link to the archive. The control restarts that leader too.
 

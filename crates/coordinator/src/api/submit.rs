@@ -38,8 +38,10 @@ async fn receive(call @ Call { node, queue, .. }: &Call, body: Body) -> Answer<R
     let (mut terms, view) = (call.terms()?, node.confirmed()?);
     let prefix = resume::prefix(call, &terms).await?;
     let (length, body) = (rest.map(|rest| rest.saturating_add(prefix.len())), (prefix, body));
+    // A standby that cannot use the ledger says so on `/readyz`. It could not tell what became of an upload whose leader is lost.
+    let may_be_cut_off = node.leader().is_none() && node.ledger.health().trouble.is_some();
     let uploads = match uploads_of(call, &view) {
-        Ok(uploads) if length.is_none_or(|bytes| uploads.fits(bytes)) => uploads,
+        Ok(uploads) if !may_be_cut_off && length.is_none_or(|bytes| uploads.fits(bytes)) => uploads,
         _ => fresh_uploads(call).await?,
     };
     // A repeat needs neither the leader nor room in memory. If this coordinator cannot look it up, the leader does.

@@ -10,7 +10,9 @@ async fn a_lone_coordinator_that_restarts_with_no_workers_wants_as_many_as_befor
         Cluster::start(&format!("{TINY} --coordinator-flag=--cadence=3600 --coordinator-flag=--deadline=3600")).await;
     assert_eq!(cluster.client.status().await.unwrap().workers.wanted, 4, "nothing has been measured");
     cluster.prove(1).await;
-    eventually("the load is recorded", async || cluster.log("coordinator-0").contains("recorded the load")).await;
+    let hints = cluster.data_dir("coordinator-0").join("hints");
+    let is_on_disk = || String::from_utf8_lossy(&std::fs::read(&hints).unwrap_or_default()).contains("workers_wanted");
+    eventually("the load is on disk", async || is_on_disk()).await;
 
     cluster.signal_workers(Signal::KILL);
     cluster.end("coordinator-0", Signal::KILL).await;
