@@ -27,6 +27,8 @@ BROKEN_S = (0.3, 1, 4)
 SPARE_IDS = 20
 # A member's journal begins with its magic, its format and the frame that names the snapshot. This is their longest.
 JOURNAL_HEAD_BYTES = 29
+# More than is left of the frame that creates the label, from the label's name on.
+LABEL_FRAME_BYTES_MAX = 256
 
 
 class Stuck(Exception):
@@ -206,14 +208,17 @@ def damage_files(trial: Trial, folder: Path, keeps_label: bool = False) -> None:
     """A few files get a bad bit, are cut short or go: the newest, the oldest or any.
 
     With no label an archive is empty, which needs an operator, and is the fault `archive-empty`. So no `label` goes. A
-    member has the label in its snapshot, which the head of its journal names, and `keeps_label` spares those two.
+    member has the label in its snapshot, which the head of its journal names, or still in that journal. `keeps_label` spares
+    the snapshot, and the journal up to the label.
     """
     files = [path for path in folder.rglob("*") if path.is_file() and path.stat().st_size]
     files = [path for path in files if not (keeps_label and path.name.startswith("snapshot-"))]
     files.sort(key=lambda path: path.stat().st_mtime_ns)
     for victim in sorted({trial.random.choice([files[0], files[-1], trial.random.choice(files)]) for _ in range(3)}):
         good = victim.read_bytes()
-        spared = JOURNAL_HEAD_BYTES if keeps_label and victim.name == "journal" else 0
+        spared = end_of_label(good) if keeps_label and victim.name == "journal" else 0
+        if spared >= len(good):
+            continue
         at = trial.random.randrange(spared, len(good))
         bad = trial.random.choice([good[:at], good[:at] + bytes([good[at] ^ 4]) + good[at + 1 :], None])
         if bad is None and victim.name != "label" and not spared:
@@ -222,6 +227,11 @@ def damage_files(trial: Trial, folder: Path, keeps_label: bool = False) -> None:
             victim.write_bytes(bad or good[:spared])
         left = victim.stat().st_size if victim.exists() else None
         trial.note("a file is damaged", file=str(victim.relative_to(folder.parent)), bytes=left)
+
+
+def end_of_label(journal: bytes) -> int:
+    at = journal.find(b"chain/label")
+    return JOURNAL_HEAD_BYTES if at < 0 else at + LABEL_FRAME_BYTES_MAX
 
 
 def cut_power(trial: Trial) -> None:

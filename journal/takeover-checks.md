@@ -51,7 +51,7 @@ The status failed for each cut or deleted object but the last entry, which chang
 ## Small things, still open
 
 - A coordinator prefers an owner's longest partial upload, even one that was refused. So for 15 s a corrected body under the same id may have to be sent whole.
-- `GET /v1/queues/NAME/uploads/N` gives the offset 0 for a queue that does not exist, where the API's description says 404.
+- `GET /v1/queues/NAME/uploads/N` gives the offset 0 for a queue that does not exist, where the API's description says 404. That is fixed.
 
 ## Not tried
 

@@ -88,6 +88,16 @@ The harness cut a leader off from the members. That coordinator then said 503 on
 The fault came with the one log, since a standby now learns of its leader without the archive. The check had passed by chance, whenever three uploads in a row met a full backlog.
 
 **Fix.** A standby with any trouble makes a fresh check before it takes an upload. Without the archive it could not tell what became of an upload whose leader is lost.
+That alone failed the check in six runs of six, since the status that such a standby passed on still said `admitting`. The leader now knows the asker's trouble from its heartbeats, and says false.
+
+## A repeat that was told of too few workers
+
+A leader that was cut off got the repeat of a batch which its successor had saved. It had no workers, could not make a fresh check, and answered "batch not saved: 0 workers are alive". One fault run in three showed that.
+A shortage is now given as the reason only after a fresh check. No test forces that race.
+
+## A damaged archive that was empty
+
+`archive-damaged` spared one member's snapshot, so that the label would survive. A member's first 1,000 entries are only in its journal, so one seed still left an empty archive, which needs an operator. The trial now spares that journal up to the label.
 
 ## A log line that came before the write
 

@@ -35,6 +35,8 @@ struct Delivery<'a> {
 
 enum Objection {
     Stated(Problem),
+    /// It holds only for a new batch, and only under a term that still leads.
+    Shortage(Problem),
     OutOfTurn,
     /// It fits none of these sets of keys.
     Misfit(Vec<KeySetIndex>),
@@ -121,6 +123,7 @@ impl Delivery<'_> {
             Err(NotSaved::InDoubt) => return Ending::Lost,
             Err(NotSaved::Deposed) => return Ending::Undelivered,
             Err(NotSaved::Refused(problem)) => return self.object(problem),
+            Err(NotSaved::Shortage(problem)) => (Ending::Objected, Objection::Shortage(problem)),
             Err(NotSaved::OutOfTurn) => (Ending::Objected, Objection::OutOfTurn),
             Err(NotSaved::KeysChanged) => (Ending::KeysChanged, Objection::Stated(Refusal::KeysChanged.into())),
             Err(NotSaved::Invalid(error)) => {
@@ -153,8 +156,9 @@ impl Delivery<'_> {
             unreachable!("only this coordinator's term objects");
         };
         let upload = self.upload;
+        let is_shortage = matches!(objection, Objection::Shortage(_));
         let stated = match objection {
-            Objection::Stated(problem) => Some(problem),
+            Objection::Stated(problem) | Objection::Shortage(problem) => Some(problem),
             Objection::OutOfTurn => None,
             Objection::Misfit(sets) => Some(self.nearest_misfit(&leader, &sets).await),
         };
@@ -164,7 +168,7 @@ impl Delivery<'_> {
             Ok(_) => return Ending::Undelivered,
             // Neither 503 says whether another copy was saved, and the refusal names what stopped this one.
             Err(error) => {
-                let own = Some(refusal(&leader.term.view())).filter(Problem::is_unavailable);
+                let own = Some(refusal(&leader.term.view())).filter(|own| own.is_unavailable() && !is_shortage);
                 return self.answered(own.unwrap_or_else(|| error.into()));
             }
         };

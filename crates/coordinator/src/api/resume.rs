@@ -22,6 +22,10 @@ const ONLY_THE_REST: &str = "to resume an upload, PATCH /v1/uploads with all the
                              `Upload-Complete: ?1`, `Upload-Offset: BYTES` and `Tutti-Prefix-Digest: sha-256=:DIGEST:`";
 
 pub(super) async fn offset(call: Call) -> Answer<Response> {
+    // The queue may be only a moment old.
+    if call.progress(&call.node.confirmed()?).is_err() {
+        call.progress(&call.fresh().await?)?;
+    }
     let offset: usize = held(&call, &call.terms()?)?.iter().map(Bytes::len).sum();
     let headers = [(UPLOAD_COMPLETE, "?0"), (header::CACHE_CONTROL.as_str(), "no-store")];
     Ok((StatusCode::NO_CONTENT, [(UPLOAD_OFFSET, offset)], headers).into_response())

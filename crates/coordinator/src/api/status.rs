@@ -40,6 +40,9 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
     }
     leader.add_own_refusals(&overview, &mut own);
     complete(&leader, &overview, &mut queues);
+    // A standby that cannot use the ledger passes no upload on.
+    let is_asker_cut_off = OtherCoordinator::all(&health)
+        .any(|other| Some(&other.record.name) == caller.via.as_ref() && other.peer.trouble.is_some());
     let current = &record.sets[record.sets.current];
     let keys = node.keyring.get(current).and_then(Result::ok);
     let status = Status {
@@ -47,7 +50,7 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
         leader: node.name.clone(),
         epoch: leader.term.epoch(),
         queue: own.name,
-        admitting: own.admitting,
+        admitting: own.admitting && !is_asker_cut_off,
         deadline_ms: u64::from(own.deadline_s.unwrap_or(0)) * 1000,
         deadlines_missed: own.deadlines_missed,
         ready: summary.ready,

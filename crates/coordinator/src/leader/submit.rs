@@ -32,6 +32,8 @@ use crate::upload::{Seal, Upload};
 pub(crate) enum NotSaved {
     Unsealed(Problem),
     Refused(Problem),
+    /// The fleet is short of workers, or the backlog is full.
+    Shortage(Problem),
     Invalid(BatchError),
     /// It names an id that is taken, or one whose turn has not come in time.
     OutOfTurn,
@@ -292,7 +294,7 @@ impl Attempt<'_> {
             answer = answered => answer,
         };
         answer.map_err(|refusal| match refusal {
-            Refusal::Shortage(refused) => NotSaved::Refused(refused.into()),
+            Refusal::Shortage(refused) => NotSaved::Shortage(refused.into()),
             Refusal::OutOfTurn => NotSaved::OutOfTurn,
             Refusal::Outdated => NotSaved::KeysChanged,
         })?;

@@ -101,11 +101,16 @@ fn a_new_machine_with_a_full_disk_delays_no_batch() {
     assert!(waits.iter().all(|&wait| wait < 1.05 * waits[0]), "{waits:?}");
 }
 
-/// The longest wait of the largest of sixteen rollups, and of any other. Nothing may be refused.
+/// The longest wait of the largest of sixteen rollups, and of any other. Nothing may be refused, and no leader changed needlessly.
 fn longest_waits(load: Slots, seed: u64, faults: Faults) -> (f64, f64) {
     let scenario = load.scenario(seed, faults);
     let record = run(&scenario).unwrap();
-    assert_eq!(record.refusals, 0, "seed {seed} of {load:?}");
+    let leaders_lost = match faults {
+        Faults::None | Faults::SpotWithNotice | Faults::SpotInSilence => 0,
+        Faults::Small | Faults::Zone => 1,
+        Faults::Every => 2,
+    };
+    assert_eq!((record.refusals, record.terms), (0, 1 + leaders_lost), "seed {seed} of {load:?}");
     let longest =
         |queues: Range<usize>| queues.flat_map(|queue| slots::waits(&scenario, &record, queue)).fold(0.0, f64::max);
     (longest(0..1), longest(1..16))

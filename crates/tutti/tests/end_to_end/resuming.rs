@@ -89,6 +89,8 @@ async fn an_upload_is_resumed_only_by_its_own_token_in_its_own_queue_and_with_it
         assert_eq!(offset(stranger("GET")).await, Some(0));
         assert_eq!(answer(|| leaving_out(stranger("PATCH"), prefix).body(rest.clone())).await, (409, "?0".into()));
     }
+    let is_unknown = async || own("GET", "/v1/queues/no-such/uploads/1").send().await.unwrap().status() == 404;
+    eventually("a queue that does not exist gets 404", is_unknown).await;
     let resume = |prefix: &[u8], rest: &Bytes| leaving_out(own("PATCH", "/v1/uploads/1"), prefix).body(rest.clone());
     // The two batches differ only in their first MiB, so a splice of them would be a valid batch.
     assert_eq!(offset(resume(&large_batch(&cluster, 2)[..3 * MIB], &rest)).await, Some(0));
