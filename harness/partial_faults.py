@@ -80,7 +80,8 @@ def trouble_disk(role: str, how: str, dealer: "Dealer") -> None:
     with subprocess.Popen(command) as tracer:
         hold(dealer)
         dealer.record.demand("harness", "strace stays attached", lambda: tracer.poll() is None, 0)
-        tracer.terminate()
+        # The kernel then frees every thread at once. If strace does that itself, it can wait for ever on one that is in `vfork`.
+        tracer.kill()
 
 
 def trouble_bucket(how: str, dealer: "Dealer") -> None:

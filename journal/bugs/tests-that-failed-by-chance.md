@@ -102,3 +102,8 @@ A shortage is now given as the reason only after a fresh check. No test forces t
 ## A log line that came before the write
 
 A test killed a lone coordinator once its log said "recorded the load", and the next start lacked that hint. The ledger writes hints a moment later, and may lose any. The test now waits for the file.
+
+## A tracer that never let go
+
+The harness slows a disk with strace. On SIGTERM, strace detaches from one thread after another, and waits for each to stop. One thread was starting an executor, and waited in `vfork` for a child that strace held stopped.
+So one run in eight of that step hung. The harness now kills strace.
