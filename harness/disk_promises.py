@@ -51,6 +51,10 @@ def on_each_side_of_a_restore(history: History) -> Iterator[Violation]:
     for side in split(history):
         yield from promises.no_answer_is_stale(side)
         yield from promises.deposed_leaders_do_nothing(side)
+    if history.events["restore"]:  # An epoch has one leader, even across a restore.
+        epochs_only = copy.copy(history)
+        epochs_only.outcomes = {}
+        yield from promises.deposed_leaders_do_nothing(epochs_only)
 
 
 def split(history: History) -> list[History]:

@@ -57,7 +57,8 @@ But the small batches pass the large one, so nothing sealed waits behind it, and
 An overloaded leader took its own delay for its workers', and levelling made a wait of 17 s into 182 s. So a leader that is behind does not level.
 
 **Crowding by load** was expected to be the gain, from 80% of the cores on. At 70% it made the zone's worst wait 1.6 s *longer*: two zones have the throughput, and lack only the time. At 95% it still cost that batch 0.7 s, since help inflates the measured pace.
-It pays only in a fleet that is too small. With 13 machines for a third of the load, on slower cores, the fifth batch waited 16.2 s against 18.2. So it begins at 105%.
+It pays only in a fleet that is too small. With 13 machines for a third of the load, on slower cores, the fifth batch waited 16.7 s against 17.9, over 64 seeds. So it begins at 105%.
+The first eight seeds had shown a gain of 12%, and then of 4% once an unrelated change had retimed them. The test keeps its bound of 5%, and now plays all 64.
 
 **Round 1** takes 0.17 s alone, of which 0.12 s is its late slices' work and about 0.1 s is the save beside it. Nothing was changed there. The real run's 0.31 s is more than the simulator shows, and is not explained.
 

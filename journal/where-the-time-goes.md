@@ -20,7 +20,7 @@ One run, at `d09cc4b6`. That commit has `rollup`, resumed uploads and the quicke
 There were 72 virtual machines of 8 Zen 5 cores with IFMA and 32 GiB, in three zones 2 ms apart. Each zone had a coordinator with a member of the archive. Traffic went through tunnels that used the machines' own cores, and each worker logged each task.
 
 Every batch from the 36th second on was full. Five spot machines were replaced, one worker was slow for 30 s, and the leader was killed a second after a seal.
-From 241 s the leader's zone sent with 200 ms of delay, 5% loss and 20 Mbit/s, and from 272 s to 332 s it was cut off. [The record](../bench/results/72-hosts) has the scenario and each batch.
+From 241 s the leader's zone sent with 200 ms of delay, 5% loss and 20 Mbit/s, and from 272 s to 332 s it was cut off. Those times are observed, and are 2 to 3 s later than the scenario's. [The record](../bench/results/72-hosts) has the scenario and each batch, but not the nodes' 540 MB of logs.
 The benchmark verified all 196 timed proofs, and nothing was refused. The frozen verifier was given six of them, of the three full sizes, and accepted all.
 [`bench/breakdown.py`](../bench/hosts/README.md#where-the-time-goes) made the tables.
 
@@ -32,6 +32,8 @@ The benchmark verified all 196 timed proofs, and nothing was refused. The frozen
 | The batch that the killed leader was proving | 1 | 6.1 | |
 | While the leader's zone was slow | 3 | 10.0 | 10.1 |
 | While that zone was cut off | 5 | 11.3 | 11.9 |
+| After that zone was back | 3 | 6.7 | 8.5 |
+| The largest rollup's first two, at most a tenth full | 2 | 2.6 | 2.7 |
 | The fifteen smaller rollups | 162 | | 6.6 |
 
 A full batch cost 3,210 to 3,350 core-seconds when alone. `payments` cost 6,442 on 128 such machines, so that is 1.97 times less, on other hosts and another day.
@@ -51,7 +53,7 @@ By a count of IFMA instructions at two a cycle, a slice's floor is 0.555 of its 
 
 ## A full batch alone
 
-The mean of three batches. The last column of the first table counts a worker as busy while it has any task. Shares are in percent.
+The mean of the last three batches. The first, which took 5.0 s, spent half a second more in the wires' round. The last column of the first table counts a worker as busy while it has any task. Shares are in percent.
 
 | Seconds from the seal | Began | Half had ended | 90% | The last | Next round | With no idle core and no other batch |
 |---|---|---|---|---|---|---|
@@ -85,7 +87,7 @@ The mean of three batches. The last column of the first table counts a worker as
 | Values | 23 | -6 | 0 | 12 |
 | Opening | 123 | 15 | 0 | 31 |
 
-The long tails, from the 90% to the last, add up to 0.50 s. The last machines were last because they were slower: each had as much work as the median one, and the hosts differ. The leader's five turns take 0.06 s.
+The long tails, from the 90% to the last, add up to 0.50 s. The last machines were last mostly because they were slower, since the hosts differ. Only in the product's round did they also have more work. The leader's five turns take 0.06 s.
 
 ## Beside fifteen full rollups
 

@@ -235,12 +235,12 @@ fn level_margin() {
     check(scenario, |it| it.level_margin = HUGE, |record| last_wait(record) - 12.0, 1.03);
 }
 
-/// Sixteen rollups, on a fleet that is a little too small for them.
+/// Sixteen rollups, on a fleet that is a little too small for them. One seed's wait varies by more than the gain.
 #[test]
 fn crowded_load() {
     let load = Slots { load: 1.0 / 3.0, slowness: 1.12, before_peak: 0, ..Slots::new(Circuit::Rollup, 13) };
     let from_the_seal = |record: &Record| wait(record, 4) - 12.0;
-    check_over(8, load.scenario(0, Faults::None), |it| it.crowded_load = HUGE, from_the_seal, 1.05);
+    check_over(64, load.scenario(0, Faults::None), |it| it.crowded_load = HUGE, from_the_seal, 1.05);
 }
 
 #[test]
