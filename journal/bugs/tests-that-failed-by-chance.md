@@ -89,6 +89,7 @@ The fault came with the one log, since a standby now learns of its leader withou
 
 **Fix.** A standby with any trouble makes a fresh check before it takes an upload. Without the archive it could not tell what became of an upload whose leader is lost.
 That alone failed the check in six runs of six, since the status that such a standby passed on still said `admitting`. The leader now knows the asker's trouble from its heartbeats, and says false.
+That status must not say `ready` either: `tutti status --wait-ready` stopped waiting at such a standby, and then exited with 1, which failed `a_coordinator_that_starts_without_its_ledger_says_why` in one run of two.
 
 ## A repeat that was told of too few workers
 

@@ -53,7 +53,7 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
         admitting: own.admitting && !is_asker_cut_off,
         deadline_ms: u64::from(own.deadline_s.unwrap_or(0)) * 1000,
         deadlines_missed: own.deadlines_missed,
-        ready: summary.ready,
+        ready: summary.ready && !is_asker_cut_off,
         workers: Workers {
             alive: summary.alive,
             needed: summary.needed,
