@@ -1,29 +1,12 @@
 // SPDX-License-Identifier: MIT
 pragma solidity ^0.8.25;
 
+import {BlobReader} from "./BlobReader.sol";
 import {Checkpoint, ITuttiVerifier, SettlementBase} from "./Settlement.sol";
 
 /// For keys made with `--blobs`. It settles a batch only in a transaction whose blobs are exactly that batch's payments,
 /// so anyone can rebuild the state. docs/blobs.md says why that is sound.
-contract BlobSettlement is SettlementBase {
-    /// The modulus of BLS12-381's scalar field, which is both the circuit's and the blobs'.
-    uint256 private constant R = 0x73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001;
-    uint256 private constant WORDS_PER_BLOB_LOG2 = 12;
-    uint256 private constant PAYMENTS_PER_BLOB = 2 << WORDS_PER_BLOB_LOG2;
-    /// `tutti payments rebuild` reads no more. Before Osaka a transaction can carry more, and the circuit may have slots
-    /// for a few more payments, since it rounds its capacity up to whole slices.
-    uint256 private constant BLOBS_MAX = 6;
-    /// A blob's value at the point (32 bytes), its commitment (48), and the proof of that value (48).
-    uint256 private constant OPENING_BYTES = 128;
-    address private constant POINT_EVALUATION = address(0x0a);
-
-    /// The payments need more blobs than a batch may have.
-    error TooManyPayments();
-    /// The transaction must have just the blobs that the payments need, and an opening for each.
-    error WrongBlobCount(uint256 needed);
-    /// The opening is not one of that blob, at the point that these blobs and payments hashes give.
-    error InvalidOpening(uint256 blob);
-
+contract BlobSettlement is SettlementBase, BlobReader {
     constructor(ITuttiVerifier verifier_, address operator_, uint256 root_, uint256 paymentsHash_)
         SettlementBase(verifier_, operator_, root_, paymentsHash_)
     {}
@@ -54,47 +37,14 @@ contract BlobSettlement is SettlementBase {
     ) public {
         // First, since the openings of a batch that is settled already would look wrong.
         checkTurn(batchId);
-        uint256 blobs = (payments + PAYMENTS_PER_BLOB - 1) / PAYMENTS_PER_BLOB;
-        if (blobs > BLOBS_MAX) revert TooManyPayments();
-        bool hasJustThose = blobhash(blobs) == 0 && (blobs == 0 || blobhash(blobs - 1) != 0);
-        if (!hasJustThose || openings.length != blobs * OPENING_BYTES) revert WrongBlobCount(blobs);
+        bytes32[] memory hashes = blobHashes(payments, openings);
 
         uint256[] memory publicInputs = new uint256[](7);
-        publicInputs[4] = drawPoint(newPaymentsHash, blobs);
+        // The payments hashes fix the payments that were proven, and the blobs' hashes fix those that were published.
+        // So nobody can choose either once the point is known.
+        publicInputs[4] = uint256(keccak256(abi.encodePacked(paymentsHash, newPaymentsHash, hashes))) % R;
         publicInputs[5] = evaluate(publicInputs[4], openings);
         publicInputs[6] = payments;
         advance(batchId, newRoot, newPaymentsHash, publicInputs, proof);
-    }
-
-    /// The payments hashes fix the payments that were proven, and the blobs' hashes fix those that were published.
-    /// So nobody can choose either once the point is known.
-    function drawPoint(uint256 newPaymentsHash, uint256 blobs) private view returns (uint256) {
-        bytes32[] memory blobHashes = new bytes32[](blobs);
-        for (uint256 blob = 0; blob < blobs; blob++) {
-            blobHashes[blob] = blobhash(blob);
-        }
-        return uint256(keccak256(abi.encodePacked(paymentsHash, newPaymentsHash, blobHashes))) % R;
-    }
-
-    /// The value at `point` of the polynomial whose coefficients are the first blob's, then the second's, and so on.
-    function evaluate(uint256 point, bytes calldata openings) private view returns (uint256 sum) {
-        uint256 shift = point;
-        for (uint256 k = 0; k < WORDS_PER_BLOB_LOG2; k++) {
-            shift = mulmod(shift, shift, R);
-        }
-        uint256 weight = 1;
-        for (uint256 blob = 0; blob < openings.length / OPENING_BYTES; blob++) {
-            bytes calldata opening = openings[blob * OPENING_BYTES:][:OPENING_BYTES];
-            sum = addmod(sum, mulmod(weight, open(blob, point, opening), R), R);
-            weight = mulmod(weight, shift, R);
-        }
-    }
-
-    /// One blob's value at `point`. The precompile refuses a value that is not reduced.
-    function open(uint256 blob, uint256 point, bytes calldata opening) private view returns (uint256) {
-        (bool ok, bytes memory output) = POINT_EVALUATION.staticcall(abi.encodePacked(blobhash(blob), point, opening));
-        // On a chain with no such precompile, the call succeeds and returns nothing.
-        if (!ok || keccak256(output) != keccak256(abi.encode(1 << WORDS_PER_BLOB_LOG2, R))) revert InvalidOpening(blob);
-        return uint256(bytes32(opening));
     }
 }

@@ -12,18 +12,14 @@ struct Checkpoint {
     uint256 paymentsHash;
 }
 
-/// The rules for settling batches of the payments circuit: ids only rise, and each batch starts where the last one
-/// ended. They show how to use the verifier. There are no deposits, withdrawals, fees or bridge.
-abstract contract SettlementBase {
+/// What every settlement contract does: ids only rise, and each batch starts where the last one ended. A subclass says
+/// who the operator is, and which verifiers are allowed.
+abstract contract SettlementCore {
     /// The verifier for the key that the next batch was proven under.
     ITuttiVerifier public verifier;
     /// A verifier decides what is true, so only the governor, who deploys this contract, may allow one. For real funds
     /// that should be a multisig behind a timelock, and never the operator.
     address public immutable governor;
-    mapping(ITuttiVerifier => bool) public isAllowed;
-    /// Only the operator settles. Anyone with the proving keys can prove an empty batch under the highest id, and
-    /// no batch could follow that one.
-    address public immutable operator;
 
     uint64 public lastBatchId;
     uint256 public root;
@@ -41,11 +37,9 @@ abstract contract SettlementBase {
     /// The batch does not start from the contract's state, which this gives. Go back to the batch after `lastBatchId`.
     error NotTheNextState(uint64 lastBatchId, uint256 root, uint256 paymentsHash);
 
-    constructor(ITuttiVerifier verifier_, address operator_, uint256 root_, uint256 paymentsHash_) {
+    constructor(ITuttiVerifier verifier_, uint256 root_, uint256 paymentsHash_) {
         verifier = verifier_;
         governor = msg.sender;
-        isAllowed[verifier_] = true;
-        operator = operator_;
         root = root_;
         paymentsHash = paymentsHash_;
     }
@@ -54,7 +48,7 @@ abstract contract SettlementBase {
     /// Barring the verifier in use stops settlement until the operator chooses another.
     function allow(ITuttiVerifier verifier_, bool isAllowed_) external {
         if (msg.sender != governor) revert NotGovernor();
-        isAllowed[verifier_] = isAllowed_;
+        setAllowed(verifier_, isAllowed_);
         if (!isAllowed_ && address(verifier) == address(verifier_)) delete verifier;
         emit Allowed(verifier_, isAllowed_);
     }
@@ -62,14 +56,22 @@ abstract contract SettlementBase {
     /// The operator calls this when an outcome's `key` is not that of the one before. It is the verifier's `keyDigest()`.
     /// One router serves the keys of all the sizes of a set.
     function changeVerifier(ITuttiVerifier verifier_) external {
-        if (msg.sender != operator) revert NotOperator();
-        if (!isAllowed[verifier_]) revert NotAllowed();
+        if (!isOperator(msg.sender)) revert NotOperator();
+        if (!mayUse(verifier_)) revert NotAllowed();
         verifier = verifier_;
         emit VerifierChanged(verifier_, lastBatchId);
     }
 
+    /// Only the operator settles. Anyone with the proving keys can prove an empty batch under the highest id, and
+    /// no batch could follow that one.
+    function isOperator(address caller) internal view virtual returns (bool);
+
+    function setAllowed(ITuttiVerifier verifier_, bool isAllowed_) internal virtual;
+
+    function mayUse(ITuttiVerifier verifier_) internal view virtual returns (bool);
+
     function checkTurn(uint64 batchId) internal view {
-        if (msg.sender != operator) revert NotOperator();
+        if (!isOperator(msg.sender)) revert NotOperator();
         if (address(verifier) == address(0)) revert NotAllowed();
         if (batchId <= lastBatchId) revert AlreadySettled(lastBatchId);
     }
@@ -104,6 +106,32 @@ abstract contract SettlementBase {
         root = newRoot;
         paymentsHash = newPaymentsHash;
         emit Settled(batchId, newRoot, newPaymentsHash);
+    }
+}
+
+/// The rules for settling batches of the payments circuit. They show how to use the verifier. There are no deposits,
+/// withdrawals, fees or bridge. The operator is fixed, and a verifier is allowed at once.
+abstract contract SettlementBase is SettlementCore {
+    mapping(ITuttiVerifier => bool) public isAllowed;
+    address public immutable operator;
+
+    constructor(ITuttiVerifier verifier_, address operator_, uint256 root_, uint256 paymentsHash_)
+        SettlementCore(verifier_, root_, paymentsHash_)
+    {
+        isAllowed[verifier_] = true;
+        operator = operator_;
+    }
+
+    function isOperator(address caller) internal view override returns (bool) {
+        return caller == operator;
+    }
+
+    function setAllowed(ITuttiVerifier verifier_, bool isAllowed_) internal override {
+        isAllowed[verifier_] = isAllowed_;
+    }
+
+    function mayUse(ITuttiVerifier verifier_) internal view override returns (bool) {
+        return isAllowed[verifier_];
     }
 }
 

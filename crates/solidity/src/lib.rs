@@ -46,7 +46,10 @@ const BLS12_381: &str = include_str!("../verifier/Bls12_381.sol");
 const VERIFIER: &str = include_str!("../verifier/Verifier.sol");
 const ROUTER: &str = include_str!("../verifier/Router.sol");
 const SETTLEMENT: &str = include_str!("../Settlement.sol");
+const BLOB_READER: &str = include_str!("../BlobReader.sol");
 const BLOB_SETTLEMENT: &str = include_str!("../BlobSettlement.sol");
+const POSEIDON2: &str = include_str!("../Poseidon2.sol");
+const ROLLUP: &str = include_str!("../Rollup.sol");
 
 /// The source of `contract TuttiVerifier` for one key, as one file with no imports.
 ///
@@ -102,11 +105,18 @@ fn literal(bytes: &[u8]) -> String {
 /// The source of `contract Settlement` for the payments circuit, or of `contract BlobSettlement` if its keys have blobs,
 /// as one file with no imports.
 pub fn settlement(has_blobs: bool) -> String {
-    if !has_blobs {
-        return SETTLEMENT.to_owned();
-    }
-    let (_, after_import) = BLOB_SETTLEMENT.split_once("\"./Settlement.sol\";\n").expect("it imports that file");
-    [SETTLEMENT, after_import].concat()
+    after_settlement(if has_blobs { &[BLOB_READER, BLOB_SETTLEMENT] } else { &[] })
+}
+
+/// The source of `contract Rollup`, which holds the ether of the circuit `rollup`, as one file with no imports.
+pub fn rollup() -> String {
+    after_settlement(&[BLOB_READER, POSEIDON2, ROLLUP])
+}
+
+/// `Settlement.sol`, and then these files without their licences, pragmas and imports.
+fn after_settlement(files: &[&str]) -> String {
+    let bodies = files.iter().map(|file| &file[file.find("\n///").expect("a comment opens each contract")..]);
+    String::from_iter([SETTLEMENT].into_iter().chain(bodies))
 }
 
 /// The key in a verifier's source, if the rest is just what [`verifier`] writes, after any lines of comment.

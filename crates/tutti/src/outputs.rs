@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Result, bail};
 use tutti_files::{Error, Output, check_apart, folder_of};
 use tutti_payments::{BLOB_BYTES, BLOBS_MAX, Bridge, RollupRules, decode_blobs, decode_records};
+use tutti_solidity::{rollup, settlement};
 
 use crate::receipt::Receipt;
 
@@ -91,7 +92,9 @@ impl Kind<'_> {
             Kind::Openings => serde_json::from_slice::<serde_json::Value>(head)
                 .is_ok_and(|json| json["point"].is_string() && json["blobs"].is_array()),
             Kind::Verifier => str::from_utf8(head).ok().and_then(tutti_solidity::keys_of).is_some(),
-            Kind::Settlement => [false, true].iter().any(|&blobs| tutti_solidity::settlement(blobs).as_bytes() == head),
+            Kind::Settlement => {
+                [settlement(false), settlement(true), rollup()].iter().any(|source| source.as_bytes() == head)
+            }
             Kind::Receipt => Receipt::read(path).is_ok(),
             Kind::CallData => {
                 head.starts_with(crate::receipt::to_hex(&tutti_solidity::verify_call(0, &[], &[])[..4]).as_bytes())

@@ -25,7 +25,8 @@ pub struct Options {
     /// Where to write the contract. docs/on-chain.md says how to use it
     #[arg(long, value_name = "FILE", default_value = "TuttiVerifier.sol")]
     out: PathBuf,
-    /// Also write the contract that settles batches of payments with that verifier, and with their blobs if the keys have them
+    /// Also write the contract that settles batches with that verifier: Rollup for the circuit `rollup`, and for `payments`
+    /// Settlement, or BlobSettlement if the keys have blobs
     #[arg(long, value_name = "FILE", conflicts_with = "key")]
     settlement: Option<PathBuf>,
     /// The curve that the keys are on. A contract on bn254, which is treated as insecure, is written only if this names it
@@ -83,12 +84,12 @@ impl Options {
         eprintln!("{kind_text}.");
         if let Some(path) = &self.settlement {
             let keys = self.keys.open(circuits).await?;
-            ensure!(
-                keys.recipe().kind != RollupRules::KIND,
-                "no settlement contract takes the ten public inputs of `rollup`; drop --settlement to get its verifier"
-            );
-            let has_blobs = keys.payments_params()?.blobs;
-            files::replace(path, tutti_solidity::settlement(has_blobs).as_bytes())?;
+            let contract = if keys.recipe().kind == RollupRules::KIND {
+                tutti_solidity::rollup()
+            } else {
+                tutti_solidity::settlement(keys.payments_params()?.blobs)
+            };
+            files::replace(path, contract.as_bytes())?;
             eprintln!("Wrote {}.", path.display());
         }
         files::replace(&self.out, source.as_bytes())?;

@@ -14,8 +14,11 @@ const SMALL: &str = "--circuit rollup --curve bls12-381 --payments 6 --sizes 2 -
 async fn each_size_is_proven_for_the_frozen_verifier_and_the_exported_contract() {
     let cluster = Cluster::start(&format!("{SMALL} --workers 3")).await;
     let read = |file: &str| std::fs::read_to_string(cluster.dir().join(file)).unwrap();
-    fails_saying(&mut cluster.tutti("export-verifier --force --out V.sol --settlement S.sol"), "drop --settlement");
-    succeeds(&mut cluster.tutti("export-verifier --force --out V.sol"));
+    // The second time replaces both files.
+    for _ in 0..2 {
+        succeeds(&mut cluster.tutti("export-verifier --force --out V.sol --settlement Rollup.sol"));
+    }
+    assert_eq!(read("Rollup.sol"), tutti_solidity::rollup());
     let mut chain = Chain::new(SpecId::OSAKA);
     let verifiers = [0, 1].map(|size| chain.deploy(&compile(&read("V.sol"), &format!("TuttiVerifier{size}"))));
     let router = chain.deploy(&[compile(&read("V.sol"), "TuttiRouter"), verifiers.to_vec().abi_encode()].concat());

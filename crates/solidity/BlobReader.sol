@@ -1,0 +1,1 @@
+../../contracts/BlobReader.sol

@@ -1,0 +1,1 @@
+../../contracts/Poseidon2.sol
