@@ -5,7 +5,7 @@ import {BlobReader} from "./BlobReader.sol";
 import {Checkpoint, ITuttiVerifier, SettlementBase} from "./Settlement.sol";
 
 /// For keys made with `--blobs`. It settles a batch only in a transaction whose blobs are exactly that batch's payments,
-/// so anyone can rebuild the state. docs/blobs.md says why that is sound.
+/// so anyone can rebuild the state. docs/building/blobs.md says why that is sound.
 contract BlobSettlement is SettlementBase, BlobReader {
     constructor(ITuttiVerifier verifier_, address operator_, uint256 root_, uint256 paymentsHash_)
         SettlementBase(verifier_, operator_, root_, paymentsHash_)

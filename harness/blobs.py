@@ -1,4 +1,7 @@
-"""Batches for keys with blobs, and a stranger who rebuilds the state from the blobs of the proven ones (docs/blobs.md)."""
+"""Batches for keys with blobs, and a stranger who rebuilds the state from the blobs of the proven ones.
+
+See docs/building/blobs.md.
+"""
 
 import json
 import shutil

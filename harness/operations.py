@@ -1,7 +1,7 @@
 """What operators do to a running cluster: change its keys, and replace its certificates and tokens.
 
-Each follows the steps of docs/changing-keys.md or docs/credentials.md. `between` is called after each step, to break
-something there.
+Each follows the steps of docs/operating/changing-keys.md or docs/operating/credentials.md.
+`between` is called after each step, to break something there.
 """
 
 import json

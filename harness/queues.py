@@ -1,4 +1,6 @@
-"""More queues on the same fleet, each with clients and a token of its own, and what is done to them (docs/queues.md).
+"""More queues on the same fleet, each with clients and a token of its own, and what is done to them.
+
+See docs/operating/queues.md.
 
 `inkwell` is on the other curve, has blobs, and always behaves. `rowdy` has the first queue's shape, and is the bad neighbour.
 `visitor` comes and goes, and loses its keys.

@@ -11,7 +11,7 @@ if TYPE_CHECKING:
 # One round may straddle a change, and one that is true by chance would hide a state that flaps.
 TRUE_ROUNDS_MIN = 3
 SETTLING_S_MAX = 40
-# What the clients of docs/clients.md allow. A slow answer is a true one.
+# What the clients of docs/building/clients.md allow. A slow answer is a true one.
 ANSWER_S_MAX = 30
 
 

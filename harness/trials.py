@@ -106,7 +106,7 @@ def outage(dealer):
 
 
 def rolling_restart(dealer):
-    """Restarts nodes one at a time under load, as docs/operations.md says to. Nothing may be refused."""
+    """Restarts nodes one at a time under load, as docs/operating/operations.md says to. Nothing may be refused."""
     clients, cluster, record, dealer.name = dealer.clients, dealer.cluster, dealer.record, "rolling-restart"
     for node in dealer.busy_workers(2) + dealer.leader() + cluster.coordinators + cluster.ledgers:
         time.sleep(dealer.random.uniform(0, clients.every_s))

@@ -139,9 +139,9 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 
 ## The ledger that was replaced
 
-[One log](one-log/README.md) replaced etcd, its guard, and an archive beside them. These pages describe that design, as of `7d0ced82`: [the ledger](ledger.md), [the guard](guard.md),
-[the archive](archive.md), [its outages](archive-outages.md), [bodies](bodies.md), [failover](failover.md), [recovery](recovery.md) and [its limits](limits-of-recovery.md), [second copies](second-copies.md),
-[rollbacks](rollback.md), [damaged copies](damaged-copies.md), [promotion](promotion.md) and [the idle load](idle-load.md). What they taught: each new kind of copy multiplies the pairs that can disagree,
+[One log](one-log/README.md) replaced etcd, its guard, and an archive beside them. These pages describe that design, as of `7d0ced82`: [the ledger](etcd-ledger/ledger.md), [the guard](etcd-ledger/guard.md),
+[the archive](etcd-ledger/archive.md), [its outages](etcd-ledger/archive-outages.md), [bodies](etcd-ledger/bodies.md), [failover](etcd-ledger/failover.md), [recovery](etcd-ledger/recovery.md) and [its limits](etcd-ledger/limits-of-recovery.md), [second copies](etcd-ledger/second-copies.md),
+[rollbacks](etcd-ledger/rollback.md), [damaged copies](etcd-ledger/damaged-copies.md), [promotion](etcd-ledger/promotion.md) and [the idle load](etcd-ledger/idle-load.md). What they taught: each new kind of copy multiplies the pairs that can disagree,
 and a recovery that merges two histories has no right answer.
 
 ## Past runs
@@ -149,7 +149,7 @@ and a recovery that merges two histories has no right answer.
 - [Runs on whole fleets](fleet-runs.md), from version 0.1 on, with the targets that each missed. The hosts mattered as much as the code.
 - [Where the time goes](where-the-time-goes.md) on 72 machines with `rollup`: the cores are busy, and the long tail is a tenth of the wait.
 - [Sixteen rollups on separate machines](slot-run.md), with a proof due in every slot.
-- [What the fixes of recovery and of the archive cost in time](cost-of-the-fixes.md): about 6 ms for a replicated ledger's save.
+- [What the fixes of recovery and of the archive cost in time](etcd-ledger/cost-of-the-fixes.md): about 6 ms for a replicated ledger's save.
 - [A model's attempt to forge against `rollup`, and to lose its state](rollup-checks.md). It found no forgery, and one bug in the state's file.
 - [Earlier checks of the promises](promise-checks.md). Cases that were aimed at one weakness found more bugs than runs with random faults did.
 - [Checks of resuming, and of the quick takeover](takeover-checks.md). Faults at the seal broke nothing, and narrow links showed two bugs.
@@ -183,7 +183,7 @@ its time. [The known issues](../docs/known-issues.md) are what is open today. Ea
 
 ## Reading a page
 
-[The glossary](../docs/glossary.md) has the project's words, and [baseline.md](baseline.md#old-versions) the old versions that
+[The glossary](../docs/concepts/glossary.md) has the project's words, and [baseline.md](baseline.md#old-versions) the old versions that
 figures are compared with. A few more words recur here.
 
 - An *aim* or *target* is a figure that we set ourselves before the work. Each page says whether it was met.

@@ -5,7 +5,7 @@
 **A batch is refused at the end of its upload if the live workers, at the speed that a proof has measured, cannot keep the
 queue's cadence, or if the backlog is full.** A batch that has an id must get an outcome, so that is the only moment to say no.
 The price is that only a proof measures the workers: a cluster that refuses must let a batch through now and then, and a wrong
-refusal delays the batches behind it. [docs/scheduling.md](../docs/scheduling.md#admission) has the rule, and [scaling-signal.md](scaling-signal.md#admission) the time that a fleet gets to grow.
+refusal delays the batches behind it. [docs/internals/scheduling.md](../docs/internals/scheduling.md#admission) has the rule, and [scaling-signal.md](scaling-signal.md#admission) the time that a fleet gets to grow.
 
 Below, a *term* is one coordinator's time as leader; a batch's *seal* is the end of its upload; and the *cadence* is how often a
 batch is expected.

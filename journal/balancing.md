@@ -14,7 +14,7 @@ Below, *the real batch* is 40,000 payments in 2^30 rows.
 With one slice on each machine, as [the first scheduler](#rejected-one-slice-to-a-machine-with-rationed-help) had it, a round
 waits for the slowest machine, and the wait was 1.85 times what perfect balance would give. Eight small slices on each brought
 that to 1.35 with no change to the code. So the slices became small, and the scheduler was written again around them.
-[docs/scheduling.md](../docs/scheduling.md) describes the result, and [fleet-runs.md](fleet-runs.md#with-work-stealing)
+[docs/internals/scheduling.md](../docs/internals/scheduling.md) describes the result, and [fleet-runs.md](fleet-runs.md#with-work-stealing)
 has its figures on real machines. This page has the choices.
 
 The *balanced time* of a batch is the work that it needs, divided by the fleet's measured speed. It is the wait with no

@@ -8,7 +8,7 @@ the end of the batch, so it is still proven while it fills. The price is 17 rows
 BLS12-381.
 
 Below, a *record* is the 127 bits that are published of one payment, a *slot* is the rows for one payment or for padding, the *seal* is
-the end of a batch's upload, and *the real batch* is 40,000 payments in 2^30 rows. [payments.md](../docs/payments.md#binding-a-batch-to-blobs)
+the end of a batch's upload, and *the real batch* is 40,000 payments in 2^30 rows. [payments.md](../docs/building/payments.md#binding-a-batch-to-blobs)
 has the formulas.
 
 ## The problem

@@ -26,7 +26,7 @@ Links must also be authenticated, and nobody should write a certificate by hand.
   means slow, and none means stopped.
 - **Probes are counted.** A worker gets a bounded number in a proof, at growing gaps.
 
-[docs/scheduling.md](../docs/scheduling.md#the-failure-detector-and-the-hard-limit) has the details. The budget also shapes [a
+[docs/internals/scheduling.md](../docs/internals/scheduling.md#the-failure-detector-and-the-hard-limit) has the details. The budget also shapes [a
 worker's certificate](credentials.md#a-certificate-for-each-worker) and [the size of a slice](shape.md).
 
 ## Framing

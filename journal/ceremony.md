@@ -204,7 +204,7 @@ busy Zen 5, in three turns of old and new, each the best of five:
 | MSM of 2^16 points, portable, BN254 | 242, 340, 260 | 277, 308, 238 |
 | the same, BLS12-381 | 486, 622, 569 | 547, 606, 508 |
 
-Then we removed the branches that would each have needed an argument, so that [those that remain](../docs/ceremony.md#constant-time)
+Then we removed the branches that would each have needed an argument, so that [those that remain](../docs/operating/ceremony.md#constant-time)
 are all on published values:
 - A secret was drawn by rejection. It is now 512 bits, reduced.
 - Single points were blinded, and then inverted by arkworks. But the blinding factor came from arkworks' arithmetic too, so one

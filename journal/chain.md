@@ -45,7 +45,7 @@ let one wrong file hold up the right ones. So any start will do, except the end 
 ## What is stored
 
 Each batch's record has digests of its first and last state, and whether it rewinds. So a new leader judges its backlog
-without reading a body. The end of the last proof is [saved with each outcome](ledger.md#several-queues).
+without reading a body. The end of the last proof is [saved with each outcome](etcd-ledger/ledger.md#several-queues).
 
 At first it was not: a new leader looked back through the records for it, because a stored copy has to agree with the outcomes in
 a backup, which is taken while the ledger runs. The new fields trailed the old ones, so an older ledger opened as it was, and its
@@ -66,7 +66,7 @@ landed by reading that very entry, so each outcome must have just one writer.
 
 A batch that has failed gets 200 too. Otherwise a client that lost the first answer would be told 409 for its own cancel.
 
-A cancel moves no id, but it raises the ledger's revision, so the [high-water mark](rollback.md) notices if two old disks lose it.
+A cancel moves no id, but it raises the ledger's revision, so the [high-water mark](etcd-ledger/rollback.md) notices if two old disks lose it.
 
 ## Under faults
 

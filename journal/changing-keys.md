@@ -15,7 +15,7 @@ meant a new cluster, with ids from 1 again. The aim was to change keys under loa
 
 Our first design
 [restarted every worker](#rejected-one-set-for-a-term-and-for-a-workers-process).
-[docs/changing-keys.md](../docs/changing-keys.md) says what an operator does.
+[docs/operating/changing-keys.md](../docs/operating/changing-keys.md) says what an operator does.
 
 ## One worker, many sets
 

@@ -2,7 +2,7 @@
 
 **Decision.** A large payments circuit hashes the top of the tree twice a batch, and ties the payments to it with a memory argument. A full batch
 costs the workers 1.7 times less, or 2.1 times with room for 2^20 accounts. With twelve sizes, a batch that is a tenth full costs 13% of a full one.
-[docs/cut-tree.md](../docs/cut-tree.md) has the construction and the argument for soundness.
+[docs/internals/cut-tree.md](../docs/internals/cut-tree.md) has the construction and the argument for soundness.
 
 ## The problem, and the floor
 A payment took 22,797 rows on BLS12-381. Its four paths of 24 levels took 15,072 of them, at 628 rows a level. With 49,152 payments, each node of the top

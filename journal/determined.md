@@ -43,5 +43,5 @@ We also dropped the rows of each label in turn. It noticed all but 16 labels. **
 Four belong to `w = z·h mod L`, which the reader is given. Cheats and a test of the product's bounds cover those.
 
 ## What it does not show
-- That the curve's rows have only the intended solutions. They have finitely many, and the argument in [the circuit's page](../docs/rollup-circuit.md) covers those.
+- That the curve's rows have only the intended solutions. They have finitely many, and the argument in [the circuit's page](../docs/internals/rollup-circuit.md) covers those.
 - Anything of a full-sized circuit. `cut/tests/ties.rs` checks the links of one with 1,201 slots. It passed once on all twelve sizes of 49,152 slots too, in 15 s.

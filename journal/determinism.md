@@ -30,8 +30,8 @@ Only the last two were built.
 - **The first reply wins, and a late one is harmless.** So [work stealing and hedging](balancing.md) need no lock, and a false
   alarm of the failure detector costs only some repeated work. A reply carries a digest of the batch, slice and challenges that it
   answers, which is how a stale one is told.
-- **Nothing half-done is saved.** [The ledger](ledger.md) holds only batches and outcomes. A new leader asks workers for the replies that
-  they kept, and the same replies give the same challenges. Killing the leader [added 0.9 to 1.3 s](failover.md#figures) to a proof.
+- **Nothing half-done is saved.** [The ledger](etcd-ledger/ledger.md) holds only batches and outcomes. A new leader asks workers for the replies that
+  they kept, and the same replies give the same challenges. Killing the leader [added 0.9 to 1.3 s](etcd-ledger/failover.md#figures) to a proof.
 - **A wrong reply can be proven wrong.** Once the proof verifies, [any other answer to the same question](wrong-replies.md) convicts its author.
 - **A worker may obey a deposed leader.** That wastes time and no more, since replies are the same whoever asks.
 - **Tests compare bytes.** A cluster's proof, after faults, [must equal the one that a single process makes](hiding.md#how-it-is-tested).

@@ -1,7 +1,7 @@
 # Every disk is lost at once, on many small clusters
 
 **[The disk trials](../harness/README.md#every-disk-at-once) give each fault a cluster of its own, with a circuit of 32 rows.** A trial takes
-about 5 s with one coordinator and 25 s with three. The trials were written apart from [the archive](archive.md), whose code was read to explain failures.
+about 5 s with one coordinator and 25 s with three. The trials were written apart from [the archive](etcd-ledger/archive.md), whose code was read to explain failures.
 
 ## The problem
 

@@ -92,7 +92,7 @@ None lost a batch, or gave a wrong or stale answer. This file's history has thei
 
 | Found | Fixed |
 |---|---|
-| A leader that was cut off from all workers, but not from the ledger, stayed the leader. The first run missed it, because its cuts healed within 8 s. Such cuts now last until a batch is proven through them. | `5195485`; for some of the workers, `4ba6897` and `fe0eee9` ([failover.md](failover.md#a-leader-that-has-lost-its-workers)) |
+| A leader that was cut off from all workers, but not from the ledger, stayed the leader. The first run missed it, because its cuts healed within 8 s. Such cuts now last until a batch is proven through them. | `5195485`; for some of the workers, `4ba6897` and `fe0eee9` ([failover.md](etcd-ledger/failover.md#a-leader-that-has-lost-its-workers)) |
 | A liar that had been restarted honest was quarantined for a reply of the old process. No check saw it, but a gap in the log did, and the check of blame was tightened. | `8ca44ac` |
 | `Retry-After` said 7 s when a place was free in 0.5 s. It was the last proof's time, and that proof had stalled. | `ceb5da2` |
 | Hung workers that repeated an old report were never named after a change of leader, and held a batch until they were killed. | `d50aba7` |

@@ -62,7 +62,7 @@ Today's program gives those keys a cut, and 2,193 slices.
 - The cluster was ready 103 s after its start.
 - The status asked for 124 such workers to keep the cadence, which these 64 kept.
 
-The same batch has cost nearly twice as much CPU on crowded hosts as on quiet ones. So [time your own machines](../docs/benchmark.md#sizing-a-fleet).
+The same batch has cost nearly twice as much CPU on crowded hosts as on quiet ones. So [time your own machines](../docs/operating/benchmark.md#sizing-a-fleet).
 
 ## What the fixes cost
 

@@ -13,7 +13,7 @@ Below, a *stand-in* is a worker that takes over some of a slice.
 ## The problem
 
 A circuit of 2^30 rows has three wires of 32 bytes in each row. Whatever describes them is on the critical path three times: the
-client uploads it, [the ledger](ledger.md) replicates it, and the leader sends it out. We planned for 60 MB/s, and for a proof in 60 s.
+client uploads it, [the ledger](etcd-ledger/ledger.md) replicates it, and the leader sends it out. We planned for 60 MB/s, and for a proof in 60 s.
 
 ## The options
 

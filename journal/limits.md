@@ -5,7 +5,7 @@
 **A fault is listed as [a limit](../docs/known-issues.md#limits-that-no-system-can-avoid), and not as a bug, only if two runs leave the cluster with the same bytes and call for different answers.**
 No program can be right in both runs. What is left to choose is to stop, or to say what may be lost.
 
-Three faults were once listed with no such argument, and were bugs: [serving through an outage of the archive by default](archive-outages.md),
+Three faults were once listed with no such argument, and were bugs: [serving through an outage of the archive by default](etcd-ledger/archive-outages.md),
 [one copy of pruned outcomes](bugs/pruned-outcomes-had-one-copy.md), and [a paused member that shows as working](bugs/paused-member-showed-as-working.md).
 
 ## Every copy is gone
@@ -26,8 +26,8 @@ Put every disk, mark and archive that the cluster can reach back to before id N 
 with no operator. So the first does too. Only a client still knows of N, and [can say so](named-ids.md).
 
 An archive that was behind looks like one that was level, since it took no write that could say otherwise. Skipping a range of ids at every replay would stop the reuse, but
-[would leave a gap](archive-outages.md#what-to-do-during-an-outage) after each replay that has lost nothing. So with `--serve-without-archive`, this limit holds only as long as ids must have no gaps.
-Workers could remember ids too, and [once did](rollback.md#marks-that-workers-kept-since-deleted). That is one more memory, which can go back with the others.
+[would leave a gap](etcd-ledger/archive-outages.md#what-to-do-during-an-outage) after each replay that has lost nothing. So with `--serve-without-archive`, this limit holds only as long as ids must have no gaps.
+Workers could remember ids too, and [once did](etcd-ledger/rollback.md#marks-that-workers-kept-since-deleted). That is one more memory, which can go back with the others.
 
 ## An idempotency key is lost
 
@@ -57,4 +57,4 @@ An independent review checked each of the seventeen limits against its argument.
 
 - [A log whose last records are zeroed](bugs/log-lost-its-last-writes.md) is the log of a member that lost power before it synced them.
 - [A valid batch that crashes the circuit's code](bugs/refused-memory-confirmed-a-crash.md#fix) runs just as an invalid batch that meets the same bug does.
-- [The limits of a recovery](limits-of-recovery.md) have a page of their own.
+- [The limits of a recovery](etcd-ledger/limits-of-recovery.md) have a page of their own.

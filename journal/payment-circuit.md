@@ -7,7 +7,7 @@
 **A payment takes 22,993 rows, because a Poseidon round keeps only its S-box inputs on wires. Signatures, which need no fifth
 power, get cheaper slices of their own.** So 40,000 payments fit in 2^30 rows. The price is gadgets whose coefficients are derived
 and not copied from a specification, two templates of slices to cache, and constraints that nobody has audited.
-[docs/payments.md](../docs/payments.md#sizes) has the present sizes.
+[docs/building/payments.md](../docs/building/payments.md#sizes) has the present sizes.
 
 Below, *the real batch* is 40,000 payments in 2^30 rows.
 

@@ -1,6 +1,6 @@
 # Earlier checks of the promises
 
-**Cases that were aimed at one weakness found more bugs than runs with random faults did.** These are eight checks of [the promises](../docs/promises.md),
+**Cases that were aimed at one weakness found more bugs than runs with random faults did.** These are eight checks of [the promises](../harness/promises.md),
 oldest first. [Two more](../harness/records/promises.md), from just before the seventh, have a page of their own. All were internal to the project, and none is an audit.
 *Held* means that nothing broke the promise in the cases named, and not that nothing can.
 
@@ -69,7 +69,7 @@ The result is the later one. If the last column is empty, nothing was repeated, 
 | 2 | **broken** | As 1 and 38. Held in both, and in the cases of a full ledger | As 1 and 38. Held in both, and in the cases of a full ledger |
 | 3, 4, 7 | held | Both | Both |
 | 5 | **broken** | A lone disk gave out id 2 again after 15 s, while its only worker was paused. With workers that answered it reused none (8205). Held in both | The same, after 15 s. Held in both |
-| 6 | held | Both; the experiments' restores. A restore forgets the keys that came after its backup, as docs/ledger.md admits | Both. 825 keys were packed while leaders, members, lobbies and executors were killed, and then restored: all 5,310 resends got their id or 422 |
+| 6 | held | Both; the experiments' restores. A restore forgets the keys that came after its backup, as docs/operating/ledger.md admits | Both. 825 keys were packed while leaders, members, lobbies and executors were killed, and then restored: all 5,310 resends got their id or 422 |
 | 8 | held | Both, with 12 and 40 outcomes kept | 8411 |
 | 9 | held | Over 20 backups beside other faults, each restored; nine restores under live clients; the experiments; the cases of spoilt, replaced and wrong files | Eight backups in the runs, and two restores under live clients; the experiments; the cases |
 | 10, 11, 12, 15 | held | Both | Both |
@@ -163,7 +163,7 @@ every tenth of the harness's, and `tutti verify` took the rest.
 | | 41 | After wrong replies a worker sent 46 KB for four slices |
 | | 46 | The ledger that is not pruned was not reproduced, but was open |
 | **broken,** by a new bug | 2, 4, 5, 6, 8, 9, 13, 14, 23, 25 to 28, 32, 34, 40, 41, 48, 51, 57, 60, 64, 65, 75 to 77, 85, 87, 88, 93, 102 | The searches found 26 cases. Each has [a page](README.md#bugs-by-their-cause) |
-| | 96 | [A trial with a flipped bit](damaged-copies.md#the-trials) |
+| | 96 | [A trial with a flipped bit](etcd-ledger/damaged-copies.md#the-trials) |
 | held in part | 30 | No power was lost |
 | | 50 | A later format is refused. Two releases were not run side by side |
 | | 53, 54 | Changed receipts and invalid payments were refused. No real forgery was tried |
@@ -320,7 +320,7 @@ Every node was a process of its own, on one busy host of 32 cores. The evidence 
 The queues spanned both curves, and one had blobs. The frozen verifier took every proof. No seed was run twice, and no run is left out.
 
 Two checkers judged the second recorder's six runs, and neither found a violation. The checker that knows of queues and restores caught 25 of 26 records
-that were spoilt on purpose. It lets a batch show as lost more freely than docs/ledger.md does, but no batch showed as lost. Both checkers miss a refused upload that was saved,
+that were spoilt on purpose. It lets a batch show as lost more freely than docs/operating/ledger.md does, but no batch showed as lost. Both checkers miss a refused upload that was saved,
 if an upload that got no answer can account for its id. In these six runs every id had its 202.
 
 71 cases ran and passed, and 14 were not run. Of the 71, the case of a snapshot shows its known issue, and the case of wrong replies shows nothing, since it counts only
@@ -444,7 +444,7 @@ Aimed cases found 32 bugs in that commit. Tests of the fixes that followed found
 | The loss of `pruned/QUEUE` spreads | False. Reads and prunings fail until the audit mends it: `a_lost_record_of_a_pruning_gives_no_wrong_answer_and_does_not_spread`, `a_catch_up_keeps_the_archives_record_of_a_pruning` |
 | A folder's entry is read before it is synced | [True](bugs/entry-was-shown-before-its-folder-was-synced.md) |
 | Backups are refused after restores that lost nothing | [True](bugs/recovery-left-three-dead-ends.md) of a backup that cannot read the archive. An independent test saw no other refusal in 96 rounds |
-| A late backup does not bring a queue's settings back | True, and [meant](limits-of-recovery.md#a-queues-settings-in-a-late-backup). The nine lost proofs did not show again, in four runs |
+| A late backup does not bring a queue's settings back | True, and [meant](etcd-ledger/limits-of-recovery.md#a-queues-settings-in-a-late-backup). The nine lost proofs did not show again, in four runs |
 | Two histories have different keys under one index | [True](bugs/tip-trailed-a-late-standbys-copies.md) |
 
 ## On e218c0a0

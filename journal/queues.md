@@ -13,7 +13,7 @@ the *referee* is the simulator's checker; and the *cadence* is how often a batch
 
 512 machines prove a batch in a sixth of its cadence, and then idle. Yet a cluster once served one circuit at a time. With a
 rollup that has two circuits, each turn from one to the other restarted every worker, a proof of 0.4 s waited 12 s, and a
-third circuit was refused. [The page for users](../docs/queues.md) says what there is now. This one says why.
+third circuit was refused. [The page for users](../docs/operating/queues.md) says what there is now. This one says why.
 
 ## One owner for a batch
 
@@ -47,7 +47,7 @@ leader's memory for ever. The ledger now works the end out by itself, from recor
 A proof uses every machine, so the fleet is one processor, and Linux's `SCHED_DEADLINE` fits it. Preemption needed no new
 message: workers already had a list of batches in order of urgency.
 
-Three cases needed a rule of their own, and [the table](../docs/scheduling.md#which-batch-goes-first) has them.
+Three cases needed a rule of their own, and [the table](../docs/internals/scheduling.md#which-batch-goes-first) has them.
 
 - A batch that cannot end, since a key has no holder or its check is under way, goes last.
 - A background batch would never run beside a queue that floods. After one cadence it takes turns with the flood.
@@ -76,7 +76,7 @@ the leader keeps one placement for each such SRS, and a worker's pace is learned
 of keys, since witnesses differ. A change of keys then needs no code: [that page](changing-keys.md) says what was deleted.
 
 [admission.md](admission.md#whether-a-queue-fits) says how the leader decides whether a queue fits, and
-[ledger.md](ledger.md#several-queues) how queues are stored.
+[ledger.md](etcd-ledger/ledger.md#several-queues) how queues are stored.
 
 ## What the move uncovered
 

@@ -4,7 +4,7 @@
 
 **Each term of the quotient is evaluated only on the cosets that its degree needs, and a slice commits to residues, from whose
 sums the leader forms the pieces.** That takes 34 NTTs with warm caches, where the textbook way takes about 140, and lets a slice
-hold four columns between rounds, not nine. The price is mathematics that needs [a page of its own](../docs/quotient.md), which
+hold four columns between rounds, not nine. The price is mathematics that needs [a page of its own](../docs/internals/quotient.md), which
 also defines the symbols here.
 
 Below, the *combiner* is the leader's part of the prover, which adds up the replies.
@@ -17,7 +17,7 @@ and an NTT about 45 ms, so 140 would be more than all the MSMs. Round 3 is two t
 
 ## Each term gets only its own cosets
 
-[docs/quotient.md](../docs/quotient.md) explains the method. With nothing kept but coefficients it takes 76 NTTs, and with warm
+[docs/internals/quotient.md](../docs/internals/quotient.md) explains the method. With nothing kept but coefficients it takes 76 NTTs, and with warm
 caches 34: see [slice-memory.md](slice-memory.md). Before a slice was cut into tasks (`08ff599`) those were 81 and 35. One NTT
 went by summing the four low residues as coefficients, and four by reading the next row's `z` as a rotation.
 

@@ -12,7 +12,7 @@ coordinator's time as leader; and the *combiner* is the leader's part of the pro
 ## The first reading: the protocol, the circuits and the daemons
 
 *2027-01-04.* This reading looked for a false statement that gets a proof, and for a way in. It took
-under an hour, and is **not an audit**. [docs/security.md](../docs/security.md) has the trust model.
+under an hour, and is **not an audit**. [docs/concepts/security.md](../docs/concepts/security.md) has the trust model.
 
 **No false statement was found that gets a proof**, in the protocol, the three verifiers, the payment circuit or the
 circom lowering. No way in was found either. What was found costs time or memory, or gives a client a wrong answer.
@@ -82,7 +82,7 @@ the same seeds. That change had no second check.
 ### Left open then
 
 Four of these have since been dealt with: see [a certificate for each worker](credentials.md), [the leader's own check and its bad bits](checks.md),
-[the lobby](credentials.md#strangers) and [pruning](ledger.md#pruning).
+[the lobby](credentials.md#strangers) and [pruning](etcd-ledger/ledger.md#pruning).
 
 - Workers share a certificate and pick their own names. So one stolen key is "two workers", and can fail a valid batch.
   Having the coordinator confirm each failure would close that, for one more witness. The design trusts its workers.
@@ -190,7 +190,7 @@ These tests were added, and each runs on every backend against plain arithmetic:
 
 ## What would stop a new maintainer
 
-*2027-01-05.* This reading began with no knowledge of the code but [ARCHITECTURE.md](../ARCHITECTURE.md) and [the glossary](../docs/glossary.md), and
+*2027-01-05.* This reading began with no knowledge of the code but [ARCHITECTURE.md](../ARCHITECTURE.md) and [the glossary](../docs/concepts/glossary.md), and
 then followed one batch from the client to its published proof, at `7ae9357`. Whatever stopped it was rewritten, with no change of
 behaviour. The architecture's table was right: each step was in the file that it named. The trouble was in the words.
 

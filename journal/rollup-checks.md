@@ -56,5 +56,5 @@ Checking the index without its tiles would take a reader of redb's pages, or a r
 
 ## Smaller things
 - A request has no nonce, so a file of requests packs twice, and only the contract refuses the second batch. A request could carry its number in the queue, which the state already counts.
-- For `rollup`, messages name `tutti payments` and docs/payments.md, and advise taking an invalid request out, which a contract does not allow.
+- For `rollup`, messages name `tutti payments` and docs/building/payments.md, and advise taking an invalid request out, which a contract does not allow.
 - A first batch with the wrong `--contract` fixes the state's domain for good. The state must then be made again.

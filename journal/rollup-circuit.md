@@ -1,7 +1,7 @@
 # The circuit `rollup`
 
 **A second built-in circuit proves a payment in 6,600 rows, where `payments` takes 14,400, and has fees and a bridge's operations too.** The two share
-the packer, the batch format, the splitter, the cut tree and the sizes. [docs/rollup-circuit.md](../docs/rollup-circuit.md) has the rules and the argument.
+the packer, the batch format, the splitter, the cut tree and the sizes. [docs/internals/rollup-circuit.md](../docs/internals/rollup-circuit.md) has the rules and the argument.
 
 ## The problem
 With a zone lost, the two that are left were 98% loaded, so a second that was lost was never won back. The kernels had about 1.1 times left to give.

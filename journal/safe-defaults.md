@@ -7,7 +7,7 @@ swap, and a change of keys that a rollup's batches would not fit. Each was once 
 
 BN254 was the default of `demo`, `up` and `bench`, since it is the faster: 16 s against 28 s for 40,000 payments on 512 machines.
 A circom file chose it for real keys with no question, and setup called BLS12-381 the choice "for real funds". Then
-[Ethereum's developers' own records](../docs/security.md#the-curve) showed that they treat BN254 as insecure, and doubt every pairing curve.
+[Ethereum's developers' own records](../docs/concepts/security.md#the-curve) showed that they treat BN254 as insecure, and doubt every pairing curve.
 A trial's curve tends to become the product's, since accounts and signatures cannot move between curves. So the default changed, at
 about 1.8 times the proving time. Setup used to ask for the curve; with a safe default the question is gone.
 

@@ -12,7 +12,7 @@ Admission also worked against any autoscaler: it bore a shortage for one cadence
 
 ## The signal
 
-[docs/scaling.md](../docs/scaling.md) has the rules. Only the options that have numbers were run.
+[docs/operating/scaling.md](../docs/operating/scaling.md) has the rules. Only the options that have numbers were run.
 
 | Question | Chosen | Rejected |
 |---|---|---|

@@ -80,7 +80,7 @@ still wrote the whole body after the seal.
 | The leader's peak memory, in MiB | 188 to 194 | 134 to 137 |
 | From the last byte to the id, each run's median, in ms | 550, 599, 175 | 409, 181, 144 |
 
-**The 50 ms were not reached in these runs.** The last row is mostly the host's load. With [a ledger that saves a body while the body arrives](bodies.md), on a quiet host, the same took 20 to 33 ms. The five changes of the first table were timed only together.
+**The 50 ms were not reached in these runs.** The last row is mostly the host's load. With [a ledger that saves a body while the body arrives](etcd-ledger/bodies.md), on a quiet host, the same took 20 to 33 ms. The five changes of the first table were timed only together.
 
 ## What the rounds gain by not waiting
 

@@ -1,7 +1,7 @@
 # A settler that stores nothing
 
 *2027-01-08.* The pipeline stopped at a receipt. `chain.js settle` sent one transaction, and died with `InvalidOpening` both after a repeat and after a reorg,
-though the first means "go on" and the second "go back". Each operator had to write a settler. Now there is [one](../docs/settler.md).
+though the first means "go on" and the second "go back". Each operator had to write a settler. Now there is [one](../docs/building/settler.md).
 
 ## The limit
 
@@ -49,4 +49,4 @@ On a host with two to three times as many busy threads as cores, once each:
 ## Clients in other languages
 
 `docs/openapi.yaml` already gave each upload a schema, and both generators take it with no warning. With named ids, a client's only rule is to ask the next coordinator, so
-[the two programs](../docs/clients.md) are in the docs and not in packages. The test takes them from that page.
+[the two programs](../docs/building/clients.md) are in the docs and not in packages. The test takes them from that page.

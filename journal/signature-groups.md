@@ -1,7 +1,7 @@
 # One equation for a group of signatures, and a hash of width 2
 
 **Decision.** The circuit `rollup` checks all the signatures of a plain slice by one equation, hashes with Poseidon2 of width 2, and checks ranges in base 5.
-The parts are public, in `tutti_payments::parts`. [The circuit's page](../docs/rollup-circuit.md) has the arguments, which have had no outside audit.
+The parts are public, in `tutti_payments::parts`. [The circuit's page](../docs/internals/rollup-circuit.md) has the arguments, which have had no outside audit.
 
 ## The problem
 A payment took 14,414 rows, and the kernels had about 1.1 times left to give. The signature took 6,183 rows and the paths 5,652.

@@ -167,7 +167,7 @@ As many ran from 8000000 on the scheduler of `a3831346`, with the referee that w
 
     cargo run --release -p tutti-simulator -- chaos --disasters --seeds 100000
 
-This draw gives the ledger its real [archive](archive.md), over a model of an object store. The ledger is a lone coordinator's, or a
+This draw gives the ledger its real [archive](etcd-ledger/archive.md), over a model of an object store. The ledger is a lone coordinator's, or a
 replicated one under two or three. At any instant the store is emptied or put back, with its coordinators dead or running on, and
 workers come back under new names. A *twin*, one more coordinator on a copy of the store, runs beside it. The archive is down, full or slow,
 loses answers, applies writes late or twice, goes back, or has a bit flipped. Clients name their ids in four seeds of ten. One seed in 25 is

@@ -2,7 +2,7 @@
 
 ## The problem
 A circuit's rows are fixed by its key, so a batch with one payment cost what a full one did. The least that a batch can cost is its fill times a full batch,
-plus the slices that every batch has. [docs/sizes.md](../docs/sizes.md) describes what was built.
+plus the slices that every batch has. [docs/building/sizes.md](../docs/building/sizes.md) describes what was built.
 
 ## The design
 A size is a prefix of the slices. The count of slices in the key, M, stays the same, so all sizes share the slices' keys, and the replies that need no challenge.

@@ -21,7 +21,7 @@ A column is one scalar a row: 64 MiB at 2^21 rows, 8 MiB at 2^18, 2 MiB at 2^16.
 | 2 GiB at 2^21 | 31 | one slice |
 | 64 MiB at 2^16 | 29, after the process's own | two slices |
 
-The fixed columns on their cosets are 28. [docs/quotient.md](../docs/quotient.md) has the table of what is held and what is cached.
+The fixed columns on their cosets are 28. [docs/internals/quotient.md](../docs/internals/quotient.md) has the table of what is held and what is cached.
 
 ## What is not stored
 

@@ -69,7 +69,7 @@ Here, and in the row of one slot above, large batches too judged a slow zone by 
 | all four | 38.5 | 42.3 | 32.8 |
 
 **Crowding.** A small batch has under one slice for each machine. While it was the most urgent, its one task took all eight cores, at two thirds of their worth, and gaps were kept empty for its challenges.
-So the peak fell behind even with no fault. [docs/scheduling.md](../docs/scheduling.md#which-batch-goes-first) has the rule. One core for an urgent task, in place of two, gained the largest rollup nothing, and cost the others up to 2 s.
+So the peak fell behind even with no fault. [docs/internals/scheduling.md](../docs/internals/scheduling.md#which-batch-goes-first) has the rule. One core for an urgent task, in place of two, gained the largest rollup nothing, and cost the others up to 2 s.
 A price of 3 for repeated work was 3 s better than 1, and 10 no better than 3. The rule's other parts were not measured apart.
 
 **Passing.** Under overload, earliest deadline first makes every queue as late as the largest. This is a trade: without passing the worst wait of all is 9 s shorter, and all sixteen queues miss both aims.

@@ -13,7 +13,7 @@ Below, the *referee* is the simulator's checker.
 
 A sequencer takes 90 s to fill a batch, and the fleet did nothing until it was full. Yet the witness, the wires'
 commitments and the quotient's high part need no challenge, and were 46% of a slice's time.
-[The scheduler's page](../docs/scheduling.md#open-batches) says how it works now.
+[The scheduler's page](../docs/internals/scheduling.md#open-batches) says how it works now.
 
 ## An open batch is a slow upload
 

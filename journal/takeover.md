@@ -3,7 +3,7 @@
 *2027-01-10.*
 
 **A standby bids once most coordinators have heard no able leader for 0.35 s, by clocks that leave out their own stalls. The new leader waits 50 ms for workers that do not answer.**
-Safety rests on none of this, so a needless takeover costs only time. [A slow leader](slow-leader.md) has a page of its own, and [the design on etcd](failover.md) another.
+Safety rests on none of this, so a needless takeover costs only time. [A slow leader](slow-leader.md) has a page of its own, and [the design on etcd](etcd-ledger/failover.md) another.
 
 ## The problem
 

@@ -57,7 +57,7 @@ One package's page reported an advisory to treat BN254 as insecure. We found no 
 We chose both, from one code. BN254 is faster and is what rollups have, so the demo and the headline figures use it. But a rollup must not
 be locked into it by a default, so a real setup asks for the curve.
 
-*2027-01-08.* [Ethereum's developers' own records](../docs/security.md#the-curve) bear that advisory out. [BLS12-381 is now the default](safe-defaults.md), and setup no longer asks.
+*2027-01-08.* [Ethereum's developers' own records](../docs/concepts/security.md#the-curve) bear that advisory out. [BLS12-381 is now the default](safe-defaults.md), and setup no longer asks.
 
 The curve is a type parameter, chosen for each set of keys where it is opened. What differs fits in one trait of a few constants: the width of a
 coordinate and the order of its parts in G2. Everything above the prover sees only bytes.

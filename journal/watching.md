@@ -22,10 +22,10 @@ one, so the first failed batch would have raised nothing.
 Three answers misled. Each came from code that knew only that a call had failed, or had not yet returned.
 
 - **A stream stayed open and silent for 51 s** on a coordinator that was cut off, since no news looks like no contact. Every
-  coordinator already polls the ledger for [its high-water mark](rollback.md). Now 3 s without an answer ends streams and
+  coordinator already polls the ledger for [its high-water mark](etcd-ledger/rollback.md). Now 3 s without an answer ends streams and
   waits, and fails `/readyz`. An election among the members takes about 1 s, so it ends none.
 - **"Check that two members are running", and they were.** One had restarted, and was waiting for the third, as
-  [the guard](guard.md) requires. The guards' own reports say so, and the coordinator was already collecting them. An error
+  [the guard](etcd-ledger/guard.md) requires. The guards' own reports say so, and the coordinator was already collecting them. An error
   that blames the ledger now names the member to start.
 - **"Admitting", with the disk full.** Admission asked only the scheduler. It now also asks whether a batch as large as the
   last would fit. That is an estimate, so it is shown and refuses nothing: redb reuses pages inside its file, and refusing
@@ -34,7 +34,7 @@ Three answers misled. Each came from code that knew only that a call had failed,
 
 ## Following the guide
 
-docs/operations.md was followed on eight network namespaces, with real keys over HTTP, TLS, an unprivileged user, and each
+docs/operating/operations.md was followed on eight network namespaces, with real keys over HTTP, TLS, an unprivileged user, and each
 role given only its own credentials, through replacing a coordinator and a restore. The daemons were started by hand, not
 by systemd. It found one mistake: a drained worker exits, and the unit's `Restart=always` would have put it straight back
 to work.

@@ -1,6 +1,6 @@
 # Moves a cluster whose ledger is on etcd to the release in `tutti_package`. It stops the cluster, has the earlier program
 # write a backup, installs, and imports that backup. It changes no earlier data, and can be run again if it is cut short.
-# See docs/ansible.md.
+# See docs/operating/ansible.md.
 
 - name: Check the inventory and the machines
   hosts: coordinators:workers

@@ -1,5 +1,5 @@
 # Restarts a running cluster: the coordinators one by one, then the workers a rack at a time. It stops nothing while
-# something else is down, and ends at the first failure. See docs/ansible.md.
+# something else is down, and ends at the first failure. See docs/operating/ansible.md.
 
 - name: Restart the coordinators and what runs beside them
   hosts: coordinators

@@ -1,4 +1,4 @@
-# Installs Tutti, and starts whatever is not running. It restarts nothing: restart.yml does. See docs/ansible.md.
+# Installs Tutti, and starts whatever is not running. It restarts nothing: restart.yml does. See docs/operating/ansible.md.
 
 - name: Check the inventory and the machines
   hosts: coordinators:workers

@@ -1,5 +1,5 @@
 # Moves a running cluster to the release in `tutti_package`, with no stop. It can be run again if it is cut short. It
-# refuses a cluster whose ledger is on etcd, which needs import.yml. See docs/upgrading.md.
+# refuses a cluster whose ledger is on etcd, which needs import.yml. See docs/operating/upgrading.md.
 
 - name: Check that at most two releases will meet
   hosts: coordinators[0]

@@ -12,7 +12,7 @@ were not made for it.
 
 ## Fix
 
-[The guide](../../docs/circom.md) says to keep the prime that a circuit was written for. `tutti circom info` warns if it sees those
+[The guide](../../docs/building/circom.md) says to keep the prime that a circuit was written for. `tutti circom info` warns if it sees those
 constants in a circuit for BLS12-381. It cannot see other assumptions about the field. The warning has since
 [become a refusal](circom-changed-its-default-field.md).
 

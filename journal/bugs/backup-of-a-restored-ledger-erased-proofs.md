@@ -6,7 +6,7 @@
 
 **Cause.** The second backup had the restore's time as its age, so it counted as newer than the archive. A backup from a forked history with a higher count won in the same way.
 
-**Fix.** A restored store is always joined with its archive by content, whatever its age, and a leader checks again before it writes a state: see [the planner](../recovery.md). So backups that already have a wrong age are safe too.
+**Fix.** A restored store is always joined with its archive by content, whatever its age, and a leader checks again before it writes a state: see [the planner](../etcd-ledger/recovery.md). So backups that already have a wrong age are safe too.
 A new backup of such a ledger has the age of what was restored.
 
 **Cost.** One reading of the archive and of the store after each restore.

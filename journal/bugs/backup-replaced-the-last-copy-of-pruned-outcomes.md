@@ -1,6 +1,6 @@
 # A backup replaced the last copy of pruned outcomes
 
-**Who found it.** An independent test of [the planner](../recovery.md).
+**Who found it.** An independent test of [the planner](../etcd-ledger/recovery.md).
 
 **How it showed.** A file in `outcomes/` was damaged, and its second copy was lost. The next backup replaced the file that still had 20 of those proofs.
 

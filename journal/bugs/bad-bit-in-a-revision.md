@@ -18,7 +18,7 @@ The guard's check of a stopped member's file now reads the `_`, and two more thi
 deletion, and the flag that tells a value from a bucket. Such a disk counts as damaged, and is replaced.
 
 etcd still sends its database without asking a guard, so damage that the check misses could spread in the same way. See
-[what is not covered](../damaged-copies.md#not-covered).
+[what is not covered](../etcd-ledger/damaged-copies.md#not-covered).
 
 ## Test
 

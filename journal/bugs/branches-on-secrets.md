@@ -11,7 +11,7 @@ The source chose between points with `select_unpredictable`. That is only a hint
 ## Fix
 
 The selection is the processor's conditional move, from the crate `cmov`. [Three more leaks](../ceremony.md#the-compiler-undid-it)
-were removed with it. [The branches that remain](../../docs/ceremony.md#constant-time) are on values that are published.
+were removed with it. [The branches that remain](../../docs/operating/ceremony.md#constant-time) are on values that are published.
 
 ## Test
 

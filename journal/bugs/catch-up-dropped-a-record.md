@@ -6,7 +6,7 @@
 
 **Cause.** A catch-up replaced the archive's state with the store's. It dropped idempotency keys and revocations in the same way, and failed on a damaged one.
 
-**Fix.** The new state gets whatever the store has lost of the archive's last state: see [the planner](../recovery.md). A value that changes, such as a queue's progress, is never taken from the older copy.
+**Fix.** The new state gets whatever the store has lost of the archive's last state: see [the planner](../etcd-ledger/recovery.md). A value that changes, such as a queue's progress, is never taken from the older copy.
 An unreadable entry is passed over only if the store accounts for every id, since a new state is what mends such a log.
 
 **Cost.** A catch-up reads a checkpoint and the entries since.

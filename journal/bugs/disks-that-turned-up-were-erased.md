@@ -6,7 +6,7 @@
 
 **Cause.** A store from before a restore was replaced if the restore had skipped its ids, whatever it held.
 
-**Fix.** Such a store is halted if it has anything that the archive lacks. A restore with `--last-id` then joins the two, and the proof is back: see [the planner](../recovery.md).
+**Fix.** Such a store is halted if it has anything that the archive lacks. A restore with `--last-id` then joins the two, and the proof is back: see [the planner](../etcd-ledger/recovery.md).
 
 **Cost.** That case needs an operator.
 

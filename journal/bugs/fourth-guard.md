@@ -11,7 +11,7 @@ A guard removes the member in its place before it joins, and never asked whether
 ## Fix
 
 A guard does nothing until it is what answers at its own address, and waits while anything listens at its place's old address. It
-logs why. See [the guard's page](../guard.md#a-fourth-guard).
+logs why. See [the guard's page](../etcd-ledger/guard.md#a-fourth-guard).
 
 ## Test
 

@@ -9,7 +9,7 @@ that they have what it has. Also, each copy that was set aside replaced the one 
 
 **Fix.** Every copy that goes out of use is renamed, to a number of its own. It is deleted only if the ledger is not halted and has passed the last
 *milestone* of the copy's database and the last of its log (`copies.rs`). A milestone is a revision, whose digest covers every change before it, or a restore.
-Any other copy, unless [one that is kept has all its changes](restarts-filled-the-disk.md), moves to `set-aside/`, which no guard deletes, and the status says so. docs/ledger.md says how to go on from one, and forbids resuming a snapshot's memory.
+Any other copy, unless [one that is kept has all its changes](restarts-filled-the-disk.md), moves to `set-aside/`, which no guard deletes, and the status says so. docs/operating/ledger.md says how to go on from one, and forbids resuming a snapshot's memory.
 
 Comparing the lengths of logs would not do: heartbeats soon carry a ledger that went back past any index. Keeping each copy until the next
 restart would not do either, since nothing halts a ledger while no coordinator remembers better.

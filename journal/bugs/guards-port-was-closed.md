@@ -5,7 +5,7 @@ Behind a firewall that followed the guide, they would never learn that the ledge
 
 **Cause.** The guide was wrong. The Helm chart's network policy was right.
 
-**Fix.** [The table of ports](../../docs/security.md#ports) says who needs each.
+**Fix.** [The table of ports](../../docs/concepts/security.md#ports) says who needs each.
 
 **Test.** None, since only words changed. `cargo xtask deploy-test chart` runs a cluster behind those rules.
 

@@ -10,4 +10,4 @@ counted as a part of the burst. This form is theirs.
 
 **Test.** None in CI. That run's record, of seed 9408, fails the old check and passes the new one.
 
-**Found by** checking a cluster against [the promises](../../docs/promises.md).
+**Found by** checking a cluster against [the promises](../../harness/promises.md).

@@ -10,7 +10,7 @@ A replicated ledger acknowledged and proved batch 2 while its archive was down. 
 The ledger served on by default, and recorded that only on the disks that went back. Outcomes, cancels, revocations and changes of keys had the same fault.
 
 ## Fix
-By default the term ends, and nothing is told until the archive has it. `--serve-without-archive` chooses the old risk. [The decision](../archive-outages.md) has the options.
+By default the term ends, and nothing is told until the archive has it. `--serve-without-archive` chooses the old risk. [The decision](../etcd-ledger/archive-outages.md) has the options.
 
 One neighbouring case has no fix: a disk from before the ledger's first archive, started beside an empty mount point. That disk and that folder are byte for byte what a ledger has when it is first given an archive,
 which is promised to need no command. Only such a command could tell the two apart. The manual says to delete those snapshots.

@@ -12,7 +12,7 @@ A standby takes over from a leader that has lost its workers, and it took each l
 ## Fix
 
 Coordinators count names. A leader that has the workers it needs is replaced only to gain two or more. See
-[the design](../failover.md#a-leader-that-has-lost-its-workers).
+[the design](../etcd-ledger/failover.md#a-leader-that-has-lost-its-workers).
 
 ## Test
 

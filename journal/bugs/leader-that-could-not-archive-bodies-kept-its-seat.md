@@ -1,6 +1,6 @@
 # A leader that could not archive bodies kept its seat
 
-**Who found it:** an independent test of the answers during [an outage of the archive](../archive-outages.md).
+**Who found it:** an independent test of the answers during [an outage of the archive](../etcd-ledger/archive-outages.md).
 
 **How it showed:** the archive refused only the leader's bodies, while one saved batch waited. Every upload got 503, though both standbys could save. The status said `admitting`, and `/readyz` was 200.
 A lone coordinator with a full archive said the same.

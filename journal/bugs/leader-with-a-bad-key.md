@@ -12,7 +12,7 @@ leader that gets nowhere.
 ## Fix
 
 A resignation is written by a task of its own. A leader that finds itself wrong, or makes no progress,
-[steps aside](../../docs/operations.md#a-leader-that-steps-aside) and executes its program again. See
+[steps aside](../../docs/operating/operations.md#a-leader-that-steps-aside) and executes its program again. See
 [the design](../checks.md#a-bad-bit-in-the-leader).
 
 ## Test

@@ -1,6 +1,6 @@
 # Left-over payments before a list were refused
 
-**How it showed.** [The guide](../../docs/payments.md) lets a mempool write a list, and puts the left-over lines before its output.
+**How it showed.** [The guide](../../docs/building/payments.md) lets a mempool write a list, and puts the left-over lines before its output.
 That worked until the first payment was left over. Then `pack` refused its input.
 
 **Cause.** The first byte chose between one list and a run of objects, for the whole input.

@@ -1,6 +1,6 @@
 # A lone coordinator's batches are lost with its disk
 
-**[The archive](../archive.md) has since fixed this,** except with `--no-archive`.
+**[The archive](../etcd-ledger/archive.md) has since fixed this,** except with `--no-archive`.
 
 **How it showed.** A lone coordinator came back with an old disk. It gave out no id again, but it halted, and its last batches were gone.
 

@@ -13,7 +13,7 @@ Two simpler rules lose writes. Starting any quorum of the committed voters drops
 the committed voters' disks misses that both those disks are lost.
 
 One wait remained with a single bad disk: when a member that does not know of its promotion has a write that no other has. It cannot lead, and the write may have been
-acknowledged. The guard now keeps that state from arising: it [stops a learner while it is promoted](../promotion.md).
+acknowledged. The guard now keeps that state from arising: it [stops a learner while it is promoted](../etcd-ledger/promotion.md).
 
 **Test.** `plan::model` visits every state of three members through two rejoins, with each disk lost or as old as it can be, and walks through states with elections and
 five members. Those who start must be able to elect a leader, and any leader must hold every write. With real members:

@@ -1,6 +1,6 @@
 # A batch whose outcome was lost was not proven again, though its body was at hand
 
-**Who found it.** An independent test of [the planner](../recovery.md).
+**Who found it.** An independent test of [the planner](../etcd-ledger/recovery.md).
 
 **How it showed.** The disks were lost, and the entry of one outcome was damaged. A backup held that batch with its body and its seed, and the restore called it lost.
 

@@ -13,7 +13,7 @@ The high-water mark, by which a coordinator notices that the ledger has gone bac
 
 Every durable change raises one count, with a hash chain over the changes, and the mark holds both. So the ledger is halted, as it
 is for a lost cancel or change of keys, and the operator is told to repeat every revocation. See
-[the options](../rollback.md#what-to-remember).
+[the options](../etcd-ledger/rollback.md#what-to-remember).
 
 ## Test
 

@@ -1,6 +1,6 @@
 # After a member had moved, the restart of another stopped the cluster
 
-**How it showed.** A member was replaced at a new address, and the other two were restarted in turn, as docs/ledger.md says. During each restart every upload got 503,
+**How it showed.** A member was replaced at a new address, and the other two were restarted in turn, as docs/operating/ledger.md says. During each restart every upload got 503,
 though two members worked.
 
 **Cause.** After an election a member's reads count only once a second member has as many entries. The coordinators still had the old list, and so reached only one.

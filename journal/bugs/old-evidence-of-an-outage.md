@@ -12,7 +12,7 @@ A coordinator served without the archive if the store recorded an outage, or if 
 
 ## Fix
 By default neither counts. With `--serve-without-archive`, a process stays sure of the store only while it runs and reads the store with no break and no restore. A new process goes by a voucher that the leader renews every second,
-which has the time and etcd's term. [The decision](../archive-outages.md) has the options.
+which has the time and etcd's term. [The decision](../etcd-ledger/archive-outages.md) has the options.
 
 ## Cost
 With the flag, a cluster whose coordinators all freeze for 3 s during an outage waits for the archive. The leader makes one more small write a second meanwhile. The record has a new field, which the release before ignores.

@@ -33,4 +33,4 @@ The member also reads its own database first, and copies the leader's afterwards
 
 **Test.** `a_member_of_a_ledger_that_has_kept_three_years_joins_again_in_time`, in `guard/src/scrub.rs`, is expected to fail. It counts a scrub's calls, and times nothing.
 
-**Found by** checking a cluster against [the promises](../../docs/promises.md).
+**Found by** checking a cluster against [the promises](../../harness/promises.md).

@@ -6,7 +6,7 @@
 
 **Cause.** A catch-up failed on any damaged value, and a coordinator reads the revocations before it leads. Neither looked at the archive's copy.
 
-**Fix.** A catch-up takes an outcome, a batch's record, an idempotency key or a revocation from the archive's last state: see [the planner](../recovery.md). A read of the revocations does too, until the audit has mended the store.
+**Fix.** A catch-up takes an outcome, a batch's record, an idempotency key or a revocation from the archive's last state: see [the planner](../etcd-ledger/recovery.md). A read of the revocations does too, until the audit has mended the store.
 
 A queue's settings come from the archive too, if the store's new batches and outcomes account for every revision that the archive lacks. No change of a queue can then be among those. Its progress is worked out from the same batches, none of which then counts as late.
 The test is `a_damaged_queue_beside_an_archive_that_is_behind_stops_no_election`.

@@ -6,7 +6,7 @@
 
 **Cause.** The leader deleted on its memory's word alone. The replay read a failure as "nothing to rescue".
 
-**Fix.** A leader deletes the body of a failed upload only once a new probe shows no entry beyond its own. A replay leaves the store's copy in place unless it has read a sound one in the archive, and stops at a failed read: see [the planner](../recovery.md).
+**Fix.** A leader deletes the body of a failed upload only once a new probe shows no entry beyond its own. A replay leaves the store's copy in place unless it has read a sound one in the archive, and stops at a failed read: see [the planner](../etcd-ledger/recovery.md).
 
 **Cost.** One more probe for each failed upload, off the path of any request.
 

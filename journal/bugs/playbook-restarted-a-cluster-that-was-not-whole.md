@@ -11,4 +11,4 @@ restarted that worker and succeeded.
 
 **Cost.** Two more status commands for each coordinator, and a check of the ledger for each rack.
 
-**Found by** checking a cluster against [the promises](../../docs/promises.md).
+**Found by** checking a cluster against [the promises](../../harness/promises.md).

@@ -12,7 +12,7 @@ The leader found a chain's end by searching the outcomes, and a chain without ke
 ## Fix
 
 The ledger saves each chain's tip in the write that publishes an outcome, and never prunes it. See
-[why not simply take any start](../ledger.md#a-chain-whose-keys-are-removed).
+[why not simply take any start](../etcd-ledger/ledger.md#a-chain-whose-keys-are-removed).
 
 ## Test
 

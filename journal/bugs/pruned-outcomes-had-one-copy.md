@@ -12,7 +12,7 @@ Pruning turned three copies into one, and nothing read that copy until a client 
 whole file. So each queue's first three files were written only as they were pruned. The same held for files that filled during an outage, or before a ledger gained an archive.
 
 ## Fix
-Every coordinator keeps [a second copy](../second-copies.md), and either copy mends the other. The early copy takes every whole file that is not yet pruned.
+Every coordinator keeps [a second copy](../etcd-ledger/second-copies.md), and either copy mends the other. The early copy takes every whole file that is not yet pruned.
 
 Two first attempts failed their own tests. The check for a placeholder compared an outcome that had its checksum with one that had none, so it never matched. And on a short disk
 the scrub wrote old copies back, past the reserve.

@@ -1,6 +1,6 @@
 # A repeat brought no lost body back while a member was down
 
-**Who found it.** An independent test of the answers during [an outage of the archive](../archive-outages.md).
+**Who found it.** An independent test of the answers during [an outage of the archive](../etcd-ledger/archive-outages.md).
 
 **How it showed.** A body was damaged on two members and in the archive, and the third member was down. Each repeat got no answer, and the status named nothing.
 

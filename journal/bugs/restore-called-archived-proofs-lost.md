@@ -6,7 +6,7 @@
 
 **Cause.** The restore stopped at the damage. It read neither the sound entries after it, nor the files of outcomes.
 
-**Fix.** A restore takes the union of both, and of every other source: see [the planner](../recovery.md). A file that is there but cannot be read stops the restore.
+**Fix.** A restore takes the union of both, and of every other source: see [the planner](../etcd-ledger/recovery.md). A file that is there but cannot be read stops the restore.
 
 **Cost.** A restore lists `outcomes/`, and reads the few files that the log does not say are pruned.
 

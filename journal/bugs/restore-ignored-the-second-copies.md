@@ -1,6 +1,6 @@
 # A restore ignored the coordinators' second copies
 
-**Who found it.** An independent test of [the planner](../recovery.md).
+**Who found it.** An independent test of [the planner](../etcd-ledger/recovery.md).
 
 **How it showed.** The members' disks and the archive were lost. After a restore, 63 proofs that every coordinator had on its disk showed as lost, and a cancelled batch was proven.
 

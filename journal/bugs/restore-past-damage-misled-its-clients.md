@@ -1,6 +1,6 @@
 # A restore past a damaged entry misled its clients and its operator
 
-**Who found it.** An independent test of [the planner](../recovery.md).
+**Who found it.** An independent test of [the planner](../etcd-ledger/recovery.md).
 
 **How it showed.** A batch whose outcome was lost said "submit it again", but its repeat got the lost id back, and saved nothing. A backup held that batch, which the command denied.
 If the entry had held an idempotency key or a cancel, the command said nothing at all.

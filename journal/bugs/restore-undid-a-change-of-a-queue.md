@@ -17,4 +17,4 @@ The first of those mends dated the second of two restores in a row by its own ti
 
 The first cure for the second flaw was undone. It dropped every queue's record of a disk whose history had gone another way. Another independent test then lost a confirmed change of keys, and a batch that waited under them.
 The cure is now narrower. A disk's record gives way only if the archive's whole log has gone on without it, and a coordinator's replay would take the same change back: it is the disk's only other change, and nothing shows that a client heard of it.
-The tests are `a_restore_applies_no_change_of_a_queue_that_the_archive_went_on_without` and the one after it. [Other sources cannot show as much](../limits-of-recovery.md#a-change-that-got-503).
+The tests are `a_restore_applies_no_change_of_a_queue_that_the_archive_went_on_without` and the one after it. [Other sources cannot show as much](../etcd-ledger/limits-of-recovery.md#a-change-that-got-503).

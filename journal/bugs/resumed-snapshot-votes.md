@@ -17,7 +17,7 @@ Two cases stay open:
 - **etcd elects before the guard has its answer.** An election takes at least 500 ms. In ten runs on a busy machine, in which everything woke at once, the guard stopped its member seven times, and
   the resumed etcd ended by itself three times. To rule the race out, each connection between members would have to wait for that question.
 
-With [an archive](../archive.md), the coordinators replay what such a ledger lacks. Otherwise the high-water marks halt it, and the second member [keeps its copy](guard-deletes-the-better-copy.md).
+With [an archive](../etcd-ledger/archive.md), the coordinators replay what such a ledger lacks. Otherwise the high-water marks halt it, and the second member [keeps its copy](guard-deletes-the-better-copy.md).
 
 **Cost.** Ten small calls a second from each guard to each other member.
 

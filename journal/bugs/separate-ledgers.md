@@ -12,7 +12,7 @@ Each kept an embedded ledger, and knew nothing of the others. Workers followed w
 
 Each ledger has an id, and workers all choose the same one, whichever they reach first. A coordinator whose workers all serve
 another ledger answers 503, and `tutti status` says why. See
-[the rule, and its limit](../rollback.md#coordinators-with-different-ledgers).
+[the rule, and its limit](../etcd-ledger/rollback.md#coordinators-with-different-ledgers).
 
 Workers still serve a restored ledger, and a lone coordinator's new disk. The new disk
 [must be told the last id](lone-coordinator-reuses-ids.md) first.

@@ -1,7 +1,7 @@
 # The ids that a restore had skipped pushed real outcomes out of a pruned ledger
 
 **How it showed.** A queue with `--keep-outcomes 50` had three proofs and two waiting batches. It was restored with a `--last-id` that was 100 too high, as
-docs/ledger.md advises when in doubt. The proofs were deleted as soon as the waiting batches were published.
+docs/operating/ledger.md advises when in doubt. The proofs were deleted as soon as the waiting batches were published.
 
 **Cause.** Each skipped id has an outcome that says that it is lost, and those counted among the last 50.
 

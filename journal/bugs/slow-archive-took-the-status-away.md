@@ -1,6 +1,6 @@
 # A slow archive took the status away
 
-**Who found it:** an independent test of the answers during [an outage of the archive](../archive-outages.md).
+**Who found it:** an independent test of the answers during [an outage of the archive](../etcd-ledger/archive-outages.md).
 
 **How it showed:** with a sound archive at 1.5 s a call, a coordinator saved and proved batches, but its status was 503, "no leader answers".
 

@@ -11,4 +11,4 @@ the restore. The workers had marks of id 5, but id 3 was given out again, and go
 in `crates/ledger/tests/rollback.rs`.
 
 **Cost.** A trial that shares the cluster's credentials, takes batches and gets to a higher id halts the real ledger if one of its workers moves there. The two cases look the same.
-docs/ledger.md already says to give a trial credentials of its own.
+docs/operating/ledger.md already says to give a trial credentials of its own.

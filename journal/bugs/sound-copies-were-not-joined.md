@@ -6,7 +6,7 @@
 
 **Cause.** A replay always began at the archive's own state, and a restore let one source replace the other. A replay also erased outcomes whose file in the archive was lost.
 
-**Fix.** In [the planner](../recovery.md), a store that has come past the damage is the base of the replay, with no operator. A backup is one more source. A pruned outcome stays in the store unless its file in the archive has it.
+**Fix.** In [the planner](../etcd-ledger/recovery.md), a store that has come past the damage is the base of the replay, with no operator. A backup is one more source. A pruned outcome stays in the store unless its file in the archive has it.
 
 **Cost.** A replay reads the store first.
 

@@ -1,6 +1,6 @@
 # The status said `admitting` while the archive took no bodies
 
-**Who found it.** An independent test of the answers during [an outage of the archive](../archive-outages.md).
+**Who found it.** An independent test of the answers during [an outage of the archive](../etcd-ledger/archive-outages.md).
 
 **How it showed.** The archive took small writes and refused bodies. Three seconds after each refused upload, the status said `admitting` again, and `/readyz` said 200.
 

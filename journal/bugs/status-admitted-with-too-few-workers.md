@@ -13,4 +13,4 @@ A first fix lowered `needed` by one for each such worker. That only made the two
 
 **Cost.** A worker that really hangs in a long try is named at once, but called hung only 30 s after that try's limit or [its batch's end](long-try-excused-a-later-hang.md).
 
-**Found by** checking a cluster against [the promises](../../docs/promises.md).
+**Found by** checking a cluster against [the promises](../../harness/promises.md).

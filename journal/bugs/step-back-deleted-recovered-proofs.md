@@ -1,6 +1,6 @@
 # A step back deleted proofs that a restore had recovered
 
-**Who found it.** An independent test of [the planner](../recovery.md).
+**Who found it.** An independent test of [the planner](../etcd-ledger/recovery.md).
 
 **How it showed.** A restore brought back two proofs whose ids were pruned already. The earlier build then deleted them at its next pruning.
 

@@ -1,6 +1,6 @@
 # A trial restore called a busy archive damaged
 
-**Who found it.** An independent test of [the planner](../recovery.md).
+**Who found it.** An independent test of [the planner](../etcd-ledger/recovery.md).
 
 **How it showed.** Beside a cluster that was proving batches, a restore into a scratch folder failed, and called the sound archive damaged or overtaken.
 

@@ -7,7 +7,7 @@ A coordinator with other keys, on a ledger that was restored with no backup, did
 
 **Cause.** A restore appended its state to the shared log, and checked only the store that it was given. A replay wrote before the keys were compared. A replay also wrote bodies to the archive.
 
-**Fix.** No command and no replay writes to the archive: see [the planner](../recovery.md). The restored ledger's first leader does, unless another ledger's leader refuses its claim. The planner compares the archive's keys with the coordinator's before it writes anything.
+**Fix.** No command and no replay writes to the archive: see [the planner](../etcd-ledger/recovery.md). The restored ledger's first leader does, unless another ledger's leader refuses its claim. The planner compares the archive's keys with the coordinator's before it writes anything.
 
 **Cost.** Until that leader has begun, only the store knows the skipped ids. The claim takes four seconds, and each leader one read a second.
 

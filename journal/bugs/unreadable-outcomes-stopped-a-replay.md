@@ -1,6 +1,6 @@
 # An unreadable file of outcomes stopped a replay
 
-**Who found it.** An independent test of [the planner](../recovery.md).
+**Who found it.** An independent test of [the planner](../etcd-ledger/recovery.md).
 
 **How it showed.** Old disks beside a whole log answered 503 for good, because one file in `outcomes/` could not be read.
 

@@ -10,4 +10,4 @@
 
 **Cost.** While such an upload is open, the status may count a frozen worker for 20 s, as with any other. Its seal calls the roll.
 
-**Found by** checking a cluster against [the promises](../../docs/promises.md).
+**Found by** checking a cluster against [the promises](../../harness/promises.md).

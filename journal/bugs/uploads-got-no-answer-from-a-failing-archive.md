@@ -1,6 +1,6 @@
 # Uploads got no answer while the archive failed every write
 
-**Who found it.** An independent test of the answers during [an outage of the archive](../archive-outages.md).
+**Who found it.** An independent test of the answers during [an outage of the archive](../etcd-ledger/archive-outages.md).
 
 **How it showed.** The archive answered each write with 500. Of six uploads, a second apart, one got 503 and five got no answer.
 

@@ -10,7 +10,7 @@ The guards waited for `tutti ledger recover`, which went on without the write.
 **Fix.** If such a learner has the best log, and a voter's log has the same promotion, the round goes on from the learner (`resume_from_learner` in `guard/src/plan.rs`).
 Its guard first adds one record to its log, which says that the promotion is committed. It writes a new segment and renames that, so a crash leaves the old one.
 
-We had [rejected this](../promotion.md#options), since the record may be untrue. The round makes it true: whoever leads has the best log, which holds the promotion. And the quorums before and after a promotion overlap.
+We had [rejected this](../etcd-ledger/promotion.md#options), since the record may be untrue. The round makes it true: whoever leads has the best log, which holds the promotion. And the quorums before and after a promotion overlap.
 
 **Cost.** This is the one place where a guard writes to a file of etcd's. Beside a guard of an earlier release the members still wait, since that guard finds no plan.
 

@@ -2,9 +2,9 @@
 
 **Keep an old copy until the new copy is known to hold all of it.**
 
-etcd trusts its disk. [The guard](../guard.md) keeps an old, empty or [damaged](../damaged-copies.md) disk from voting, and to do so it reads
+etcd trusts its disk. [The guard](../etcd-ledger/guard.md) keeps an old, empty or [damaged](../etcd-ledger/damaged-copies.md) disk from voting, and to do so it reads
 etcd's files and changes etcd's membership. Each bug here is a place where the guard's picture of etcd was incomplete.
-[The archive](../archive.md) now gives back what such a mistake loses, and [stopping a learner while it is promoted](../promotion.md) closed one gap.
+[The archive](../etcd-ledger/archive.md) now gives back what such a mistake loses, and [stopping a learner while it is promoted](../etcd-ledger/promotion.md) closed one gap.
 
 ## What we learned
 

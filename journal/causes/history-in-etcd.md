@@ -5,7 +5,7 @@
 Every outcome and idempotency key had an entry in etcd. Tests used young ledgers, so the costs of age showed late. Pruning was added
 to bound those costs, and brought bugs of its own.
 
-Old outcomes now move to [the archive](../archive.md) by default. Idempotency keys stay in etcd, and a client that [names its ids](../named-ids.md) sends none.
+Old outcomes now move to [the archive](../etcd-ledger/archive.md) by default. Idempotency keys stay in etcd, and a client that [names its ids](../named-ids.md) sends none.
 
 ## What we learned
 

@@ -3,9 +3,9 @@
 **Only a memory outside the lost disks can show that a ledger has gone back.**
 
 Consensus cannot notice that most of its disks are old or empty. So coordinators, and later workers, kept a
-[high-water mark](../rollback.md) of the ledger. Each bug here is a case that the marks did not cover, or in which a mark halted a sound ledger.
+[high-water mark](../etcd-ledger/rollback.md) of the ledger. Each bug here is a case that the marks did not cover, or in which a mark halted a sound ledger.
 
-The cure is [an archive outside the cluster](../archive.md), which holds the changes themselves. The workers' marks are gone.
+The cure is [an archive outside the cluster](../etcd-ledger/archive.md), which holds the changes themselves. The workers' marks are gone.
 
 ## What we learned
 

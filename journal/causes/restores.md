@@ -5,7 +5,7 @@
 A backup by hand lacks the changes that followed it. The operator supplied the last id, and nothing supplied the lost outcomes, cancels,
 queues or revocations.
 
-The cure is [an archive that is written before each answer](../archive.md), so that a restore loses nothing. Backups remain for a cluster with no archive.
+The cure is [an archive that is written before each answer](../etcd-ledger/archive.md), so that a restore loses nothing. Backups remain for a cluster with no archive.
 
 ## What we learned
 

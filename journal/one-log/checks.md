@@ -72,7 +72,7 @@ The first two builds were working copies. Every run went past 512 entries. The j
 
 ## The promises
 
-| Verdict | [Promises](../../docs/promises.md) |
+| Verdict | [Promises](../../harness/promises.md) |
 |---|---|
 | Held in the record | 2, 3, 4, 12 to 14, 16, 19, 23, 24, 33, 113, and the epochs of 15. Of 11, that one body always has the same public inputs. Of 21, the set of statuses |
 | Held in aimed runs | 30 for a full disk, 106, 128, 175, 184, 185, 264 |

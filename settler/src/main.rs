@@ -1,4 +1,4 @@
-//! Follows a Tutti queue, and settles each proof on Ethereum together with its blobs. docs/settler.md is its manual.
+//! Follows a Tutti queue, and settles each proof on Ethereum together with its blobs. docs/building/settler.md is its manual.
 //!
 //! The settler stores nothing. Each turn reads the contract's state and the operator's nonce from one block, and gives the
 //! steps that follow that state the nonces that follow that nonce. So a settler that has restarted, a second settler, and

@@ -1,4 +1,4 @@
-"""A dead node, and disks that change or are lost, each handled by the steps in docs/kubernetes.md."""
+"""A dead node, and disks that change or are lost, each handled by the steps in docs/operating/kubernetes.md."""
 
 import time
 

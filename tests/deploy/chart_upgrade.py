@@ -1,4 +1,4 @@
-"""The way from the earlier chart, whose ledger was on etcd, by the steps in docs/kubernetes.md."""
+"""The way from the earlier chart, whose ledger was on etcd, by the steps in docs/operating/kubernetes.md."""
 
 import json
 import re

@@ -166,7 +166,7 @@ def the_alerts_are_those_of_the_plain_file():
 
     assert rules("") == yaml.safe_load((REPOSITORY / "deploy/monitoring/alerts.yml").read_text())
     link = rules("monitoring.repositoryUrl=https://git.example/")["groups"][0]["rules"][0]["annotations"]["runbook_url"]
-    assert link.startswith("https://git.example/docs/runbook.md#"), link
+    assert link.startswith("https://git.example/docs/operating/runbook.md#"), link
 
 
 def coordinators_alone_get_the_archive():

@@ -1,4 +1,4 @@
-"""One release of the Helm chart, in a namespace of its own, handled as docs/kubernetes.md says."""
+"""One release of the Helm chart, in a namespace of its own, handled as docs/operating/kubernetes.md says."""
 
 import json
 import subprocess

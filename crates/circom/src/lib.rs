@@ -1,4 +1,4 @@
-//! Splits a compiled circom circuit over slices, as it is. docs/circom.md is the guide.
+//! Splits a compiled circom circuit over slices, as it is. docs/building/circom.md is the guide.
 //!
 //! ```text
 //! setup    X.r1cs ─sort─▶ runs of constraints ─lower─▶ rows ─cut─▶ slices, tied by copies    Lowered

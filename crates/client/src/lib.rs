@@ -138,7 +138,7 @@ pub enum Error {
     /// The cluster does not have an id that it gave out, or has another outcome for it than it had.
     #[error(
         "the cluster has no batch {batch_id}, or not the one that it had. If it gave that id out, its ledger has gone back \
-         or been replaced, and it may give ids out again; see docs/ledger.md"
+         or been replaced, and it may give ids out again; see docs/operating/ledger.md"
     )]
     WentBack {
         /// The id.

@@ -130,7 +130,7 @@ impl Options {
 
     /// Fails unless the flags name one archive, and this coordinator's place among the mirrors.
     pub(crate) fn check_ledger(&self) -> anyhow::Result<()> {
-        const UPGRADE: &str = "(see docs/upgrading.md)";
+        const UPGRADE: &str = "(see docs/operating/upgrading.md)";
         ensure!(
             !self.no_archive,
             "--no-archive is gone, since every ledger has an archive; give --archive FOLDER, --archive s3://BUCKET/PREFIX \

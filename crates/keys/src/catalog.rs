@@ -35,7 +35,7 @@ pub trait Catalog: Send + Sync {
 /// A curve, as manifests and flags name it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CurveName {
-    /// Faster, but Ethereum's developers treat it as insecure: docs/security.md.
+    /// Faster, but Ethereum's developers treat it as insecure: docs/concepts/security.md.
     #[serde(rename = "bn254")]
     Bn254,
     /// Slower, and stronger.

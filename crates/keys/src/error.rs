@@ -38,7 +38,7 @@ pub enum Error {
     #[error("the key file {file} is damaged: {reason}; put back a good copy")]
     Damaged { file: String, reason: String },
     #[error(
-        "the keys have format {found}, and this release reads {expected}; use the release that made them, or see docs/upgrading.md"
+        "the keys have format {found}, and this release reads {expected}; use the release that made them, or see docs/operating/upgrading.md"
     )]
     Format { found: u64, expected: u64 },
     #[error("cannot build the circuit: {0:#}")]

@@ -104,7 +104,7 @@ fn tls_connector(mut config: ClientConfig, protocol: Option<&[u8]>) -> TlsConnec
 pub(crate) fn too_far_apart(worker: u32, coordinator: u32) -> String {
     format!(
         "the worker speaks protocol version {worker} and the coordinator {coordinator}, which are too far apart; \
-         install the same release of tutti on both, or neighbouring ones (see docs/upgrading.md)"
+         install the same release of tutti on both, or neighbouring ones (see docs/operating/upgrading.md)"
     )
 }
 

@@ -78,10 +78,10 @@ pub enum FileError {
     Read { path: PathBuf, error: io::Error },
     #[error("cannot write {}: {error}", .path.display())]
     Write { path: PathBuf, error: io::Error },
-    #[error("{}: {error}; docs/payments.md gives the format, or for `rollup` docs/rollup-operations.md", .path.display())]
+    #[error("{}: {error}; docs/building/payments.md gives the format, or for `rollup` docs/building/rollup-operations.md", .path.display())]
     Json { path: PathBuf, error: serde_json::Error },
     #[error(
-        "the payments from the pipe: {0}; docs/payments.md gives the format, or for `rollup` docs/rollup-operations.md"
+        "the payments from the pipe: {0}; docs/building/payments.md gives the format, or for `rollup` docs/building/rollup-operations.md"
     )]
     PipedJson(serde_json::Error),
     #[error(
@@ -116,7 +116,7 @@ pub enum FileError {
     KeysOfAnotherCurve { path: PathBuf, curve: &'static str, suits: &'static str },
     #[error(
         "the key of account {index} in {} is not on the curve for {curve}, so its funds could never move; give its x and \
-         then its y, as docs/payments.md says", .path.display()
+         then its y, as docs/building/payments.md says", .path.display()
     )]
     KeyOffCurve { path: PathBuf, index: usize, curve: &'static str },
     #[error("the cluster would refuse the batch, so nothing was written: {0}")]
@@ -149,9 +149,9 @@ pub enum FileError {
     NeverReached(PathBuf),
     #[error("blobs need BLS12-381, and these accounts are on BN254; their genesis must say `\"curve\": \"bls12-381\"`")]
     BlobsOnBn254,
-    #[error("{} is not one batch's blobs: {error}; docs/blobs.md gives the format", .path.display())]
+    #[error("{} is not one batch's blobs: {error}; docs/building/blobs.md gives the format", .path.display())]
     Blobs { path: PathBuf, error: BlobError },
-    #[error("{} is not a bridge list; docs/rollup-operations.md gives the format", .0.display())]
+    #[error("{} is not a bridge list; docs/building/rollup-operations.md gives the format", .0.display())]
     BridgeList(PathBuf),
     #[error(
         "payment {index} of {} is invalid here: {why}; give every batch's blobs once, in the order of settlement",

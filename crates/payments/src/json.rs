@@ -1,4 +1,4 @@
-//! The JSON that wallets and operators write: docs/payments.md.
+//! The JSON that wallets and operators write: docs/building/payments.md.
 
 use std::fmt;
 use std::io::Read;

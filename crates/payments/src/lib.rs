@@ -1,4 +1,4 @@
-//! The payment circuit, and all that makes its batches. docs/payments.md has the formats.
+//! The payment circuit, and all that makes its batches. docs/building/payments.md has the formats.
 //!
 //! The operator keeps a [`State`]: the accounts and their Merkle tree. [`State::pack`] turns signed [`Payment`]s into a
 //! batch and advances the state, and a [`Packer`] does that while they are still arriving.

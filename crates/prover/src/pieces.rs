@@ -1,4 +1,4 @@
-//! The quotient's five pieces, from what a slice commits to in round 3. docs/quotient.md has the whole method.
+//! The quotient's five pieces, from what a slice commits to in round 3. docs/internals/quotient.md has the whole method.
 //!
 //! Write `t` for `X^T`, so that the left side of SPEC.md (3) is `N(t) = (t − 1)·(H_0 + H_1·t + … + H_4·t^4)`. A slice
 //! commits to five *parts*: the residues `R_j = N(t_j)` for `j` = 1, 2, 3, and `H_3` and `H_4`. Since

@@ -45,7 +45,7 @@ impl Round {
     pub const NAMES: [&str; 5] = ["wires", "product", "quotient", "values", "opening"];
 }
 
-/// One part of a slice's work. The commitments are named as in SPEC.md and docs/quotient.md.
+/// One part of a slice's work. The commitments are named as in SPEC.md and docs/internals/quotient.md.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Task {
     /// Builds the witness and checks every gate. It alone can refuse an input.

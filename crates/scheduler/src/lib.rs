@@ -3,8 +3,8 @@
 //! The [`Scheduler`] owns every queue's batches, from their admission to their publication. It places keys, runs each
 //! batch's rounds, moves work from late workers to early ones and traces wrong replies. Each worker's [`Agenda`] turns
 //! its orders into tasks to run, and sends reports back. Both take events and the time, and give actions, always in the
-//! same order, so the daemons and the simulator take the same steps. docs/scheduling.md explains the design, and
-//! docs/glossary.md its words.
+//! same order, so the daemons and the simulator take the same steps. docs/internals/scheduling.md explains the design, and
+//! docs/concepts/glossary.md its words.
 //!
 //! Invariants:
 //! - A reply is a pure function of its tag, so the first to arrive wins and a late one is harmless.

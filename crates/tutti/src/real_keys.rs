@@ -11,10 +11,10 @@ use crate::{Circuits, CurveName, Request, keys};
 pub fn caution(curve: CurveName) -> &'static str {
     match curve {
         CurveName::Bn254 => {
-            "Ethereum's developers have treated BN254 as insecure since December 2026: see docs/security.md."
+            "Ethereum's developers have treated BN254 as insecure since December 2026: see docs/concepts/security.md."
         }
         CurveName::Bls12_381 => {
-            "BLS12-381 is the stronger curve, but Ethereum's developers doubt every pairing curve: see docs/security.md."
+            "BLS12-381 is the stronger curve, but Ethereum's developers doubt every pairing curve: see docs/concepts/security.md."
         }
     }
 }

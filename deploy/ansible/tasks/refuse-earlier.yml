@@ -16,6 +16,6 @@
     that: not has_earlier_program | bool and exists != [true, false]
     fail_msg: >-
       This machine has the program or the data of a ledger on etcd, so the upgrade takes a stop and an import. Nothing was
-      changed. Run import.yml, as "Upgrade from a ledger on etcd" in docs/ansible.md says. If that is done already, and only this
+      changed. Run import.yml, as "Upgrade from a ledger on etcd" in docs/operating/ansible.md says. If that is done already, and only this
       mirror is lost, move /var/lib/tutti-ledger/etcd aside.
     quiet: true

@@ -1,4 +1,4 @@
-# The sizes suit slices of 2^21 rows. docs/kubernetes.md says how to install.
+# The sizes suit slices of 2^21 rows. docs/operating/kubernetes.md says how to install.
 
 image:
   # Required: where you pushed the image that `cargo xtask image` built, with its tag or digest.
@@ -81,7 +81,7 @@ workers:
   tolerations: []
 
 coordinators:
-  # 1, 3 or 5. Each keeps a mirror of the ledger, and most of them must run. To change the number, see docs/kubernetes.md.
+  # 1, 3 or 5. Each keeps a mirror of the ledger, and most of them must run. To change the number, see docs/operating/kubernetes.md.
   replicas: 3
   # How often a batch is expected, in seconds, in each queue that has no cadence of its own.
   cadence: 90
@@ -128,7 +128,7 @@ monitoring:
   labels: {}
   # With any queue other than `default`: a Secret whose entry `token` was made with `--role read --all-queues`.
   tokenSecret: ""
-  # What to put before docs/runbook.md in each alert's link, such as https://git.example/tutti/blob/main/
+  # What to put before docs/operating/runbook.md in each alert's link, such as https://git.example/tutti/blob/main/
   repositoryUrl: ""
 
 networkPolicy:

@@ -5,7 +5,7 @@
 //   chain.js fetch ADDRESS FOLDER                               saves each settled batch's blobs, and prints the files' names
 //   chain.js checkpoint ADDRESS                                 prints the root and the payments hash that the chain has
 //
-// `settle` sends one transaction, by hand. To keep a queue settled, run tutti-settler: docs/settler.md.
+// `settle` sends one transaction, by hand. To keep a queue settled, run tutti-settler: docs/building/settler.md.
 // RPC_URL names the node. The first two commands sign with PRIVATE_KEY.
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { Contract, ContractFactory, JsonRpcProvider, Wallet, concat, getBytes, isError, toBeHex } from "ethers";

@@ -98,7 +98,7 @@ contract Settlement is SettlementBase {
 }
 
 /// For keys made with `--blobs`. It settles a batch only in a transaction whose blobs are exactly that batch's payments,
-/// so anyone can rebuild the state. docs/blobs.md says why that is sound.
+/// so anyone can rebuild the state. docs/building/blobs.md says why that is sound.
 contract BlobSettlement is SettlementBase {
     /// The modulus of BLS12-381's scalar field, which is both the circuit's and the blobs'.
     uint256 private constant R = 0x73eda753299d7d483339d80809a1d80553bda402fffe5bfeffffffff00000001;

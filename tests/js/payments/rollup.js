@@ -1,4 +1,4 @@
-// The rollup as docs/payments.md describes it: it signs payments, and works out the public inputs for itself.
+// The rollup as docs/building/payments.md describes it: it signs payments, and works out the public inputs for itself.
 
 import { IMT } from "@zk-kit/imt";
 import wallets from "./wallets.js";

@@ -80,7 +80,7 @@ def the_python_client_outlasts_a_503_in_html(control):
 
 def run_the_python_client(other_url, is_other_last):
     cluster = Cluster().start()
-    page = (ROOT / "docs/clients.md").read_text()
+    page = (ROOT / "docs/building/clients.md").read_text()
     Path("submit.py").write_text(re.search("```python\n(.*?)```", page, re.DOTALL)[1])
     Path("no-hooks.yaml").write_text("post_hooks: []")
     generate = f"-m openapi_python_client generate --path '{ROOT}/docs/openapi.yaml' --config no-hooks.yaml"
@@ -94,7 +94,7 @@ def run_the_python_client(other_url, is_other_last):
 def a_closed_connection_does_not_end_the_typescript_client(control):
     """Whether Node's `fetch` then stays pending is a race, so this one always does, until its timeout."""
     cluster = Cluster().start()
-    page = (ROOT / "docs/clients.md").read_text()
+    page = (ROOT / "docs/building/clients.md").read_text()
     Path("submit.mts").write_text(re.search("```typescript\n(.*?)```", page, re.DOTALL)[1])
     Path("node_modules").symlink_to(ROOT / "tests/js/node_modules")
     run("node_modules/.bin/tsc --noCheck --module nodenext submit.mts")

@@ -1,4 +1,4 @@
-//! A batch's payments as EIP-4844 blobs, and all that a transaction needs to carry them. docs/blobs.md has the formats.
+//! A batch's payments as EIP-4844 blobs, and all that a transaction needs to carry them. docs/building/blobs.md has the formats.
 //!
 //! The order of the work matters. The batch ends with the *point*, which is a hash of the blobs' commitments, so those
 //! come before the seal. The openings at that point are needed only once there is a proof, so they come after.

@@ -10,7 +10,7 @@
 //! ```
 //!
 //! The entries are a [memory](memory) that each slot reads and writes twice. *Collectors* and tree slices multiply the
-//! fingerprints of all reads, and of all writes, and the two products must agree. docs/cut-tree.md says why that is sound.
+//! fingerprints of all reads, and of all writes, and the two products must agree. docs/internals/cut-tree.md says why that is sound.
 
 mod choose;
 mod late;

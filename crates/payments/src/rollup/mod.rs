@@ -1,4 +1,4 @@
-//! The circuit `rollup`: payments with fees, and the four operations that cross a bridge. docs/rollup-circuit.md has the argument.
+//! The circuit `rollup`: payments with fees, and the four operations that cross a bridge. docs/internals/rollup-circuit.md has the argument.
 //!
 //! It is on BLS12-381, is always cut, and always has blobs. Two accounts share a leaf, the hash is Poseidon2, and a plain
 //! slice checks all its signatures in one equation.

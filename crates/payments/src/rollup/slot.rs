@@ -1,4 +1,4 @@
-//! The rows of a hash slice's step: a pair of slots. docs/rollup-circuit.md has the rules, and the argument.
+//! The rows of a hash slice's step: a pair of slots. docs/internals/rollup-circuit.md has the rules, and the argument.
 //!
 //! All that the prover chooses is an input here, and for padding all but `r8` are zero.
 

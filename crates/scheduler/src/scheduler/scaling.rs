@@ -1,4 +1,4 @@
-//! The one number that an autoscaler follows: how many workers the fleet should have. docs/scaling.md explains it.
+//! The one number that an autoscaler follows: how many workers the fleet should have. docs/operating/scaling.md explains it.
 //!
 //! It goes by the core-seconds that whole proofs have taken, which do not depend on the size of the fleet. So following
 //! the number does not change it.

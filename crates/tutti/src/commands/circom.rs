@@ -28,7 +28,7 @@ pub enum Command {
         #[arg(long, value_name = "CAPACITY")]
         steps: Option<u32>,
     },
-    /// Write the batch for a circuit's input, its witness, or its steps. docs/circom.md has the formats
+    /// Write the batch for a circuit's input, its witness, or its steps. docs/building/circom.md has the formats
     Pack {
         #[command(flatten)]
         keys: keys::Location,

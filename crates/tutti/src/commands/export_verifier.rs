@@ -22,7 +22,7 @@ pub struct Options {
     /// A file of verifying keys, one to a line as 0x and hex, instead of a key store
     #[arg(long, value_name = "KEY_FILE")]
     key: Option<PathBuf>,
-    /// Where to write the contract. docs/on-chain.md says how to use it
+    /// Where to write the contract. docs/building/on-chain.md says how to use it
     #[arg(long, value_name = "FILE", default_value = "TuttiVerifier.sol")]
     out: PathBuf,
     /// Also write the contract that settles batches with that verifier: Rollup for the circuit `rollup`, and for `payments`

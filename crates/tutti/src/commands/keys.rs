@@ -1,4 +1,4 @@
-//! `tutti keys`: changing a running cluster's keys, as docs/changing-keys.md describes.
+//! `tutti keys`: changing a running cluster's keys, as docs/operating/changing-keys.md describes.
 
 use anyhow::{Result, bail};
 use tutti_api::{KeyRole, KeySet, KeySets};
@@ -19,7 +19,7 @@ pub enum Command {
     },
     /// Have the workers fetch a set of keys ahead. It takes no batches yet
     Add {
-        /// Add them even if they change the curve, the chain id or the blobs, begin a new chain, or are unsafe: docs/changing-keys.md
+        /// Add them even if they change the curve, the chain id or the blobs, begin a new chain, or are unsafe: docs/operating/changing-keys.md
         // Lets a rollup change what its batches are packed for. Off, since a forgotten flag of `tutti setup` would then
         // stop the rollup once the old keys are removed. Turn it on when the sequencer will change too. There is no
         // gain to measure: journal/safe-defaults.md.

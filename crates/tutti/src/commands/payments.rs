@@ -23,7 +23,7 @@ use crate::{Circuits, files, outputs, pipes, progress};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Turn signed payments into a batch, and advance the state. docs/payments.md has the formats
+    /// Turn signed payments into a batch, and advance the state. docs/building/payments.md has the formats
     Pack(Pack),
     /// Take a state to where the cluster's last proof ended, after a batch was refused, failed or was cancelled
     Rewind(Rewind),

@@ -1,4 +1,4 @@
-//! `tutti queue`: several rollups on one fleet, as docs/queues.md describes.
+//! `tutti queue`: several rollups on one fleet, as docs/operating/queues.md describes.
 
 use std::time::{Duration, Instant};
 

@@ -16,7 +16,7 @@ use crate::receipt::to_hex;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Turn operations into a batch, and advance the state. docs/rollup-operations.md has the formats
+    /// Turn operations into a batch, and advance the state. docs/building/rollup-operations.md has the formats
     Pack(Pack),
     /// Take a state to where the cluster's last proof ended, after a batch was refused, failed or was cancelled
     Rewind(Rewind),

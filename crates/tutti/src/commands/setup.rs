@@ -121,7 +121,10 @@ impl Options {
         crate::circom::advice(keys.recipe()).iter().for_each(|advice| println!("{advice}"));
         println!("\n  keys           {store}  (public; every node reads them)");
         println!("  verifying key  {store}/{}  (give it to verifiers)", keys.file_for_verifiers());
-        println!("  credentials    {}  (secret; docs/production.md says which node gets what)", credentials.display());
+        println!(
+            "  credentials    {}  (secret; docs/start/production.md says which node gets what)",
+            credentials.display()
+        );
         match fleet {
             Some(fleet) => {
                 let speed = speed.unwrap_or(Speed::typical(Backend::current(), keys.curve()));

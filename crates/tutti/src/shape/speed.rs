@@ -19,7 +19,7 @@ impl Speed {
         Speed { row_seconds: row_microseconds / 1e6 }
     }
 
-    /// A core that runs these kernels on payments. The figures are those of docs/operations.md.
+    /// A core that runs these kernels on payments. The figures are those of docs/operating/operations.md.
     pub fn typical(backend: Backend, curve: CurveName) -> Speed {
         let [bn254, bls12_381] = match backend {
             Backend::Ifma => [5.5, 10.3],

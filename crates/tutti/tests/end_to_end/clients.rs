@@ -1,4 +1,4 @@
-//! The programs in docs/clients.md, on clients that are generated from docs/openapi.yaml as that page says.
+//! The programs in docs/building/clients.md, on clients that are generated from docs/openapi.yaml as that page says.
 
 use std::fs;
 use std::process::{Command, Stdio};
@@ -60,7 +60,7 @@ async fn generated_clients_submit_through_the_leaders_death() {
 
 /// Saves the program in a section of the page, and runs its commands. The client tries `first_url` first.
 fn follow(cluster: &Cluster, heading: &str, first_url: &str) -> Running {
-    let page = fs::read_to_string(repository().join("docs/clients.md")).unwrap();
+    let page = fs::read_to_string(repository().join("docs/building/clients.md")).unwrap();
     let section = page.split("\n## ").find(|section| section.starts_with(heading)).unwrap();
     let script = pages::blocks(&section.replace("<!-- not run: ", "<!-- "));
     let (preparation, program) = script.trim_end().rsplit_once('\n').unwrap();

@@ -27,7 +27,7 @@ fn values<'a>(text: &'a str, key: &str) -> Vec<&'a str> {
 
 #[test]
 fn every_alert_links_to_its_own_section_of_the_runbook() {
-    let (rules, page) = (deployed("monitoring/alerts.yml"), "docs/runbook.md");
+    let (rules, page) = (deployed("monitoring/alerts.yml"), "docs/operating/runbook.md");
     let alerts = values(&rules, "- alert: ");
     let links = Vec::from_iter(alerts.iter().map(|alert| format!("{page}#{}", alert.to_lowercase())));
     assert_eq!(values(&rules, "runbook_url: "), links);

@@ -11,15 +11,17 @@ use crate::support::*;
 /// What a page's prose tells the reader to have before its first block.
 fn preparation(page: &str) -> &'static str {
     match page {
-        "docs/ceremony-contributor.md" => "tutti ceremony new CEREMONY --curve bn254 --slices 2 --rows-log2 8",
-        "docs/circom.md" => {
+        "docs/operating/ceremony-contributor.md" => {
+            "tutti ceremony new CEREMONY --curve bn254 --slices 2 --rows-log2 8"
+        }
+        "docs/building/circom.md" => {
             r#"circom() { circom2 "$@"; }
             mkdir node_modules && cp -r "$NODE_MODULES/circomlib" node_modules
             cp crates/circom/tests/multiply/multiply.circom circuit.circom
             echo '{"a": 6, "b": 7}' > input.json"#
         }
-        "docs/credentials.md" => "tutti up --dir . --circuit random --slices 2 --rows-log2 8 --detach",
-        "docs/on-chain.md" => "tutti setup --dir quillmark --circuit random --slices 2 --rows-log2 8",
+        "docs/operating/credentials.md" => "tutti up --dir . --circuit random --slices 2 --rows-log2 8 --detach",
+        "docs/building/on-chain.md" => "tutti setup --dir quillmark --circuit random --slices 2 --rows-log2 8",
         _ => "",
     }
 }
@@ -41,15 +43,23 @@ const SETTINGS: &str = "[size]\ncurve = 'bn254'\nrow-time = 7\n";
 #[test]
 fn every_block_works_when_it_is_pasted() {
     let mut pages = vec!["README.md".to_owned()];
-    for entry in std::fs::read_dir(repository().join("docs")).unwrap() {
-        let name = entry.unwrap().file_name().into_string().unwrap();
-        if name.ends_with(".md") {
-            pages.push(format!("docs/{name}"));
-        }
-    }
+    add_pages("docs", &mut pages);
     // One at a time, so that this test takes no more of the machine than any other.
     let failures: Vec<_> = pages.iter().filter_map(|page| follow(page).err()).collect();
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
+}
+
+/// The protocol's pages are left out: they are frozen, and have tests of their own.
+fn add_pages(folder: &str, pages: &mut Vec<String>) {
+    for entry in std::fs::read_dir(repository().join(folder)).unwrap() {
+        let entry = entry.unwrap();
+        let path = format!("{folder}/{}", entry.file_name().into_string().unwrap());
+        if path.ends_with(".md") {
+            pages.push(path);
+        } else if entry.path().is_dir() && path != "docs/protocol" {
+            add_pages(&path, pages);
+        }
+    }
 }
 
 fn follow(page: &str) -> Result<(), String> {

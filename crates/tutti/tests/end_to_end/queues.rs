@@ -1,4 +1,4 @@
-//! Several queues on one fleet, as docs/queues.md describes. The simulator tests the order in which they are served.
+//! Several queues on one fleet, as docs/operating/queues.md describes. The simulator tests the order in which they are served.
 
 use std::collections::BTreeSet;
 use std::process::Command;

@@ -29,7 +29,7 @@ What a chart before 0.4 has left. Its ledger has another format, which `tutti le
 {{/* Refuses to upgrade such a release until it is stopped. */}}
 {{- define "tutti.refuseEarlier" -}}
 {{- if include "tutti.isEarlier" . }}
-{{- $steps := "Nothing was changed. See \"Upgrade from chart 0.3\" in docs/kubernetes.md." }}
+{{- $steps := "Nothing was changed. See \"Upgrade from chart 0.3\" in docs/operating/kubernetes.md." }}
 {{- with lookup "apps/v1" "Deployment" .Release.Namespace (printf "%s-worker" .Release.Name) }}
 {{- if eq (first .spec.template.spec.containers).image $.Values.image.name }}
 {{- fail (printf "image.name is still %s, whose program cannot run this chart. Push the new image under another tag, and name that. %s" $.Values.image.name $steps) }}

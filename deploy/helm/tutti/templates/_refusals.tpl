@@ -11,7 +11,7 @@ last, so that nothing else prolongs it. `lookup` asks the API server, so it find
 {{- $secretName := printf "%s-%s" $.Values.credentialsPrefix $role }}
 {{- $secret := lookup "v1" "Secret" $namespace $secretName }}
 {{- if and (or $secret (include "tutti.isEarlier" $)) (not (dig "data" $key "" $secret)) }}
-{{- fail (printf "Workers join by a token, so the Secret %s needs the entry %s, from `tutti credentials add-join-token`. Nothing was changed. See docs/kubernetes.md." $secretName $key) }}
+{{- fail (printf "Workers join by a token, so the Secret %s needs the entry %s, from `tutti credentials add-join-token`. Nothing was changed. See docs/operating/kubernetes.md." $secretName $key) }}
 {{- end }}
 {{- end }}
 
@@ -24,12 +24,12 @@ last, so that nothing else prolongs it. `lookup` asks the API server, so it find
 {{- with $small }}
 {{- $patch := dict "spec" (dict "resources" (dict "requests" (dict "storage" $.Values.coordinators.disk.size))) | toJson }}
 {{- $cure := printf "Run `kubectl patch pvc -n %s %s -p '%s'`, and upgrade again." $namespace (join " " .) $patch }}
-{{- fail (printf "The coordinators' disks are too small for their mirrors. Nothing was changed. %s See \"Upgrade from chart 0.3\" in docs/kubernetes.md." $cure) }}
+{{- fail (printf "The coordinators' disks are too small for their mirrors. Nothing was changed. %s See \"Upgrade from chart 0.3\" in docs/operating/kubernetes.md." $cure) }}
 {{- end }}
 
 {{- include "tutti.refuseEarlier" . }}
 
-{{- $archiveSteps := "Nothing was changed. See \"Change the archive\" in docs/kubernetes.md." }}
+{{- $archiveSteps := "Nothing was changed. See \"Change the archive\" in docs/operating/kubernetes.md." }}
 {{- with lookup "apps/v1" "StatefulSet" $namespace (printf "%s-coordinator" $name) }}
 {{- $inUse := dig "metadata" "annotations" "tutti/archive" "" . }}
 {{- if ne $inUse (include "tutti.archiveName" $) }}
@@ -57,7 +57,7 @@ last, so that nothing else prolongs it. `lookup` asks the API server, so it find
 {{- if not (and $hasSize (eq $class ($values.disk.storageClass | default ""))) }}
 {{- $problem := printf "%s has disks of %s and of the class %q, which Kubernetes lets no upgrade change." .metadata.name $size $class }}
 {{- $cure := printf "Run `kubectl delete statefulset -n %s %s --cascade=orphan`, which keeps its pods and disks, and upgrade again." $namespace .metadata.name }}
-{{- fail (printf "%s Nothing was changed. %s See \"Change a disk\" in docs/kubernetes.md." $problem $cure) }}
+{{- fail (printf "%s Nothing was changed. %s See \"Change a disk\" in docs/operating/kubernetes.md." $problem $cure) }}
 {{- end }}
 {{- end }}
 {{- end }}

@@ -1,7 +1,7 @@
 {{/* Refuses values that are wrong, or that an earlier chart had, and says what to set. */}}
 {{- define "tutti.checkValues" -}}
 {{- $archive := .Values.archive | default dict -}}
-{{- $upgrade := "See \"Upgrade from chart 0.3\" in docs/kubernetes.md." -}}
+{{- $upgrade := "See \"Upgrade from chart 0.3\" in docs/operating/kubernetes.md." -}}
 
 {{- if $archive.none }}
 {{- fail (print "archive.none is gone: every ledger has an archive. Take it out, and set archive.members to 3 or 5, which needs no bucket and no archive.claim. " $upgrade) }}

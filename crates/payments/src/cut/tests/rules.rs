@@ -1,4 +1,4 @@
-//! A test for each rule of docs/cut-tree.md. Each forgery proves something false, and breaks no gate or copy but its
+//! A test for each rule of docs/internals/cut-tree.md. Each forgery proves something false, and breaks no gate or copy but its
 //! rule's. So the forgery fails with the rule, and would pass without it.
 
 use ark_bls12_381::Fr;

@@ -1,4 +1,4 @@
-//! Every tie that docs/cut-tree.md relies on is in the links of each size. The list is made by walking the slices in
+//! Every tie that docs/internals/cut-tree.md relies on is in the links of each size. The list is made by walking the slices in
 //! order, and shares none of the layout's arithmetic.
 
 use std::collections::HashMap;

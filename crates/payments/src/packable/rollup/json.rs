@@ -1,4 +1,4 @@
-//! Operations as wallets and sequencers write them: docs/rollup-operations.md.
+//! Operations as wallets and sequencers write them: docs/building/rollup-operations.md.
 
 use ark_bls12_381::Fr;
 use serde::de::Error;

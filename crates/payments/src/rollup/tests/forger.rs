@@ -332,7 +332,7 @@ impl<'a> Forgery<'a> {
 }
 
 impl Slot {
-    /// What the rows make of the inputs, written again from docs/rollup-circuit.md.
+    /// What the rows make of the inputs, written again from docs/internals/rollup-circuit.md.
     pub fn record(&self) -> Fr {
         let Inputs { kinds, amount, fee, legs, .. } = &self.inputs;
         let [from, to] =

@@ -1,4 +1,4 @@
-//! A cheat for each rule of docs/rollup-circuit.md, at every size. Each proves something false, and breaks no gate or copy
+//! A cheat for each rule of docs/internals/rollup-circuit.md, at every size. Each proves something false, and breaks no gate or copy
 //! but its rule's. So it fails with the rule, and would pass without it.
 
 use ark_ff::{AdditiveGroup, Field};

@@ -159,7 +159,7 @@ async fn a_restored_ledger_answers_as_before_but_saves_a_lost_batch_again() {
     assert_eq!((status, saved["batch_id"].as_u64()), (202, Some(next)));
 }
 
-/// These are the steps of docs/upgrading.md.
+/// These are the steps of docs/operating/upgrading.md.
 #[tokio::test]
 async fn a_backup_and_its_archive_answer_as_before() {
     let folder = unpack_cluster("7d0ced82-embedded-archived");

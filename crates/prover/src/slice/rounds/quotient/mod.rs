@@ -1,4 +1,4 @@
-//! The quotient of SPEC.md (3). docs/quotient.md explains it at length.
+//! The quotient of SPEC.md (3). docs/internals/quotient.md explains it at length.
 //!
 //! Write the left side of (3) as a polynomial in `t = X^T`, whose coefficients have degree below `T` in `X`:
 //!
