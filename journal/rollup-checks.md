@@ -51,8 +51,16 @@ Of 591 damaged copies of a small state, **`check` passed 39 that `pack` then cou
 
 After the fix, `check` passed none of 1,447 copies that could not be packed from. Of 1,262 other copies, `pack` refused 188 whose accounts were whole, before its seal and with no change.
 
-**One kind is left.** In one of those 1,262, a bit had flipped in a key of the tiles' index. Every account could still be read, and after a pack some could not.
-Checking the index without its tiles would take a reader of redb's pages, or a redb that checks each page that it reads.
+**One kind was left.** In one of those 1,262, a bit had flipped in a key of the tiles' index. Every account could still be read, and after a pack some could not.
+A writer copies each page on its way, damaged or not, and gives the copy a sound checksum.
+
+| Option | Why not |
+|---|---|
+| Walk all of the index's inner pages before each save | Its cost follows the state, and it misses the keys in the leaves |
+| Walk the paths to the tiles that a save will write | It must guess which neighbours redb will merge, and reads each page twice |
+| **Check each page as redb reads it, in the storage below redb (`state/pages.rs`)** | It depends on the layout of redb's pages. A page that nothing has pointed to is refused, so another layout would fail every test |
+
+Readers use the same storage, so a pack meets the damage before its seal. The price is that a harmless bit in an inner page now stops the packer, as one in a tile does.
 
 ## Smaller things
 - A request has no nonce, so a file of requests packs twice, and only the contract refuses the second batch. A request could carry its number in the queue, which the state already counts.

@@ -17,7 +17,8 @@ In memory the tiles are a persistent tree, so the same three operations serve ev
 redb checks no checksum when it reads. So each tile has one, which starts from the hash that its parent expects: a tile of another time is damaged too.
 A failed read yields an empty tile and a lasting error, which is checked before anything is recorded, sealed or saved. The other way was a `Result` from every lookup of a node.
 
-Nor does a writer check redb's own pages, such as the map of free pages. [That lost states](rollup-checks.md#the-bug), so `state/bookkeeping.rs` checks them before each seal and each write.
+Nor does a writer check redb's own pages, such as the map of free pages. [That lost states](rollup-checks.md#the-bug), so `state/bookkeeping.rs` checks them before each seal and each write,
+and `state/pages.rs` holds every page that redb reads to the checksum that pointed to it.
 
 ## The roofline
 

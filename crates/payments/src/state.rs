@@ -2,6 +2,7 @@
 
 mod bookkeeping;
 mod flat;
+mod pages;
 mod store;
 mod tiles;
 

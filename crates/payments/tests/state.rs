@@ -228,7 +228,6 @@ fn a_pack_spreads_no_damage_and_a_copy_that_passes_its_check_can_be_packed_from(
 
 /// The bit that changes here is harmless. One in a key can lead searches astray once the page has gained another key.
 #[test]
-#[should_panic(expected = "known issue: the page was trusted")]
 fn a_save_trusts_no_damaged_page_of_the_tiles_index() {
     const INNER_PAGE: u8 = 2;
     let (state, path, _folder) = saved::<Fr>(700);
@@ -237,8 +236,41 @@ fn a_save_trusts_no_damaged_page_of_the_tiles_index() {
         let mut bytes = sound.clone();
         bytes[start + 1] ^= 1;
         fs::write(&path, bytes).unwrap();
-        assert!(check_file(&path).is_ok() || pack(&path, &payments).is_err(), "known issue: the page was trusted");
+        assert!(check_file(&path).is_ok() || pack(&path, &payments).is_err(), "the page was trusted");
     }
+}
+
+/// A save that copied a damaged page would give it a sound checksum, and might follow a wrong pointer to a live page.
+#[test]
+fn a_save_makes_no_more_tiles_unreadable_whichever_page_is_damaged() {
+    let (mut state, path, _folder) = saved::<Fr>(700);
+    let sound = fs::read(&path).unwrap();
+    let before = state.snapshot();
+    state.pack(&state.make_up_payments(1, 12, None), PACKING).unwrap();
+
+    let (mut refused, mut passed_by) = (0, 0);
+    for (number, page) in sound.chunks(PAGE_BYTES).enumerate().skip(1) {
+        let Some(last) = page.iter().rposition(|&byte| byte != 0) else { continue };
+        for at in [1, 16, last].map(|at| number * PAGE_BYTES + at) {
+            let mut bytes = sound.clone();
+            bytes[at] ^= 1;
+            fs::write(&path, &bytes).unwrap();
+            let was_damaged = check_file(&path).is_err();
+            let saved = state.save(&path, &before);
+            assert!(matches!(saved, Ok(()) | Err(FileError::Damaged(_))), "byte {at}: {saved:?}");
+            if was_damaged {
+                // With that one bit put right, all is well: the damage has neither spread nor been copied.
+                let mut bytes = fs::read(&path).unwrap();
+                assert!(check_file(&path).is_err(), "the damage at byte {at} is hidden");
+                bytes[at] = sound[at];
+                fs::write(&path, &bytes).unwrap();
+                *if saved.is_ok() { &mut passed_by } else { &mut refused } += 1;
+            }
+            let (ends_at, _) = check_file(&path).unwrap_or_else(|error| panic!("byte {at}: {error}"));
+            assert_eq!(ends_at == state.checkpoint_words(), saved.is_ok(), "byte {at}");
+        }
+    }
+    assert!(refused > 0 && passed_by > 0, "{refused} saves met the damage, and {passed_by} did not");
 }
 
 #[test]

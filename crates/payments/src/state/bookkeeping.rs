@@ -1,7 +1,7 @@
 //! Checks the pages that redb keeps for itself, such as the map of those that are free. It reads no tile.
 //!
-//! A writer trusts those pages, so with one wrong bit there it may overwrite live tiles. They have checksums, but redb
-//! checks those only with all the rest of a file. So redb is shown the file as if it had no tables of ours.
+//! Only a writer reads those pages, and by then its batch is sealed. redb checks them, and the header's account of the
+//! file's length, only with all the rest of a file. So redb is shown the file as if it had no tables of ours.
 
 use std::fs::File;
 use std::io;
@@ -11,13 +11,10 @@ use std::path::Path;
 use redb::{BackendError, Builder, DatabaseError, StorageBackend};
 use twox_hash::XxHash3_128;
 
-/// In redb's file format 3, a header ends with two *slots*. Each has the roots of one commit, and then a checksum.
-const SLOTS_START: usize = 64;
-const SLOT_BYTES: usize = 128;
+use super::pages::{Header, SLOT_BYTES, SLOTS_START};
+
 /// The byte of a slot that is 0 if its commit has no tables but redb's own.
 const HAS_TABLES: usize = 1;
-
-type Header = [u8; SLOTS_START + 2 * SLOT_BYTES];
 
 /// It takes no lock, and writes nothing.
 pub(super) fn check(path: &Path) -> Result<(), DatabaseError> {

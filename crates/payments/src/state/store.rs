@@ -29,6 +29,7 @@ use rustc_hash::FxHashMap;
 use tutti_circuit::batch::Reader;
 use tutti_files::Access;
 
+use super::pages::CheckedPages;
 use super::tiles::{Raw, Tile, Tree, is_lowest};
 use super::{State, StateKind, Tally, bookkeeping};
 use crate::rules::{Leaf, Rules};
@@ -129,10 +130,11 @@ pub(super) fn check_bookkeeping(path: &Path) -> Result<(), FileError> {
 }
 
 fn open_to_read(reader: &Builder, path: &Path) -> Result<ReadOnlyDatabase, DatabaseError> {
-    match reader.open_read_only(path) {
+    let open = || reader.open_read_only_with_backend(CheckedPages::new(File::open(path)?));
+    match open() {
         Err(DatabaseError::RepairAborted) => {
             open_to_write(path)?.close()?;
-            reader.open_read_only(path)
+            open()
         }
         database => database,
     }
@@ -140,7 +142,7 @@ fn open_to_read(reader: &Builder, path: &Path) -> Result<ReadOnlyDatabase, Datab
 
 fn open_to_write(path: &Path) -> Result<Database, DatabaseError> {
     bookkeeping::check(path)?;
-    builder().open(path)
+    builder().create_with_backend(CheckedPages::new(File::options().read(true).write(true).open(path)?))
 }
 
 /// Makes a new file in the place of whatever is at `path`.
@@ -162,6 +164,7 @@ pub(super) fn create<R: Rules>(path: &Path, state: &State<R>) -> Result<(), File
 pub(super) fn update<R: Rules>(path: &Path, state: &State<R>) -> Result<(), FileError> {
     let write_error = |error| match error {
         redb::Error::Corrupted(_) => FileError::Damaged(path.into()),
+        redb::Error::Io(error) if error.kind() == ErrorKind::InvalidData => FileError::Damaged(path.into()),
         error => FileError::Write { path: path.into(), error: io_error(error) },
     };
     let database = guarded(|| Ok(open_to_write(path)?)).map_err(write_error)?;
