@@ -5,8 +5,8 @@ use std::process::{Command, Stdio};
 
 use alloy_sol_types::{SolCall, sol};
 use revm::context::result::ExecutionResult;
-use revm::context::{CfgEnv, TxEnv};
-use revm::database::InMemoryDB;
+use revm::context::{BlockEnv, CfgEnv, TxEnv};
+use revm::database::{AccountState, DbAccount, InMemoryDB};
 use revm::primitives::hardfork::SpecId;
 use revm::primitives::{Address, TxKind, U256};
 use revm::{Context, ExecuteCommitEvm, MainBuilder, MainContext};
@@ -59,16 +59,21 @@ pub struct Reverted {
     pub data: Vec<u8>,
 }
 
+#[derive(Clone)]
 pub struct Chain {
     fork: SpecId,
     state: InMemoryDB,
     /// Who sends the next transaction.
     pub sender: Address,
+    pub id: u64,
+    /// These two stay as they are until a test sets them.
+    pub block_number: u64,
+    pub time: u64,
 }
 
 impl Chain {
     pub fn new(fork: SpecId) -> Self {
-        Chain { fork, state: InMemoryDB::default(), sender: Address::repeat_byte(1) }
+        Chain { fork, state: InMemoryDB::default(), sender: Address::repeat_byte(1), id: 1, block_number: 0, time: 1 }
     }
 
     pub fn deploy(&mut self, code: &[u8]) -> Address {
@@ -96,11 +101,26 @@ impl Chain {
         self.transact(TxKind::Call(contract), data).into_output().unwrap_or_default().to_vec()
     }
 
-    fn transact(&mut self, kind: TxKind, data: &[u8]) -> ExecutionResult {
-        let mut config = CfgEnv::new_with_spec(self.fork);
+    /// An account, to read or to change by other means than a transaction.
+    #[allow(dead_code, reason = "not every test that shares this file uses it")]
+    pub fn account(&mut self, address: Address) -> &mut DbAccount {
+        let account = self.state.load_account(address).unwrap();
+        account.account_state = AccountState::Touched;
+        account
+    }
+
+    /// Runs any transaction. Gas is free, unless it is for blobs.
+    pub fn run(&mut self, transaction: TxEnv) -> ExecutionResult {
+        let mut config = CfgEnv::new_with_spec(self.fork).with_chain_id(self.id);
         config.disable_nonce_check = true;
-        let mut evm = Context::mainnet().with_cfg(config).with_db(&mut self.state).build_mainnet();
+        let block =
+            BlockEnv { number: U256::from(self.block_number), timestamp: U256::from(self.time), ..BlockEnv::default() };
+        let mut evm = Context::mainnet().with_cfg(config).with_block(block).with_db(&mut self.state).build_mainnet();
+        evm.transact_commit(TxEnv { chain_id: Some(self.id), ..transaction }).unwrap()
+    }
+
+    fn transact(&mut self, kind: TxKind, data: &[u8]) -> ExecutionResult {
         let transaction = TxEnv::builder().caller(self.sender).kind(kind).data(data.to_vec().into());
-        evm.transact_commit(transaction.gas_limit(5_000_000).build().unwrap()).unwrap()
+        self.run(transaction.gas_limit(5_000_000).build().unwrap())
     }
 }
