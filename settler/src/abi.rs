@@ -31,6 +31,9 @@ alloy_sol_types::sol! {
         error MalformedProof();
         error MalformedInputs();
         error InvalidProof();
+        error Frozen();
+        error InvalidPair(uint256 pair);
+        error NotTheNextRequest(uint256 pair, uint64 number);
     }
 
     interface Plain {
@@ -46,6 +49,20 @@ alloy_sol_types::sol! {
             Checkpoint start,
             uint64 batchId, uint256 newRoot, uint256 newPaymentsHash, uint32 payments, bytes openings, bytes proof
         );
+    }
+
+    interface Rollup {
+        function settle(
+            uint64 batchId, uint256 newRoot, uint256 newPaymentsHash, uint32 payments, uint64 fees, uint256[] bridge,
+            bytes openings, bytes proof
+        );
+        function settleFrom(
+            Checkpoint start,
+            uint64 batchId, uint256 newRoot, uint256 newPaymentsHash, uint32 payments, uint64 fees, uint256[] bridge,
+            bytes openings, bytes proof
+        );
+        function head() returns (uint64);
+        function queue(uint64 number) returns (uint128 record, uint64 time, bool refunded);
     }
 
     function keyDigest() returns (bytes32);

@@ -1,4 +1,4 @@
-//! Reads a batch's blobs from the packer's folder, and works out what the contract and the node want with them.
+//! Reads a batch's blobs and its bridge list from the packer's folder, and works out what the contract and the node want with them.
 //!
 //! Only the blobs are sure to be on disk once a batch is sealed, so the packer's own openings are not used.
 
@@ -15,7 +15,7 @@ use anyhow::{Context, Result, ensure};
 use c_kzg::{Blob, CELLS_PER_EXT_BLOB, KzgSettings};
 use tokio::sync::Semaphore;
 
-use crate::proof::Proof;
+use crate::proof::{Binding, Proof};
 
 /// c-kzg passes blobs and their cells by value.
 const STACK_BYTES: usize = 16 << 20;
@@ -31,12 +31,31 @@ pub struct Opened {
     /// Each blob's value at the point, its commitment, and the proof of that value.
     pub openings: Vec<u8>,
     pub sidecar: Sidecar,
+    /// In `rollup`, two words for each record that is no payment.
+    pub bridge: Vec<U256>,
 }
 
-pub fn open(folder: &Path, proof: &Proof, point: B256) -> Result<Opened> {
+pub fn open(folder: &Path, proof: &Proof, Binding { point, fees, .. }: Binding) -> Result<Opened> {
     let path = folder.join(format!("{point}.blobs"));
-    let read = || open_all(&read_in_time(path.clone())?, proof, point);
+    let bridge = fees.map(|_| read_bridge(&path.with_extension("bridge"))).transpose()?;
+    let read = || {
+        let opened = open_all(&read_in_time(path.clone())?, point)?;
+        let is_bound = draw_point(proof, &opened.sidecar.commitments, bridge.as_deref()) == point;
+        let suspects = if bridge.is_some() { "they or the bridge list beside them" } else { "they" };
+        ensure!(is_bound, "{suspects} are damaged, or another batch's");
+        Ok(Opened { bridge: bridge.unwrap_or_default(), ..opened })
+    };
     read().with_context(|| format!("cannot use the blobs in {}", path.display()))
+}
+
+fn read_bridge(path: &Path) -> Result<Vec<U256>> {
+    let read = || {
+        let bytes = read_in_time(path.into())?;
+        let (words, rest) = bytes.as_chunks::<{ U256::BYTES }>();
+        ensure!(rest.is_empty(), "no bridge list has {} bytes", bytes.len());
+        Ok(words.iter().copied().map(U256::from_be_bytes).collect())
+    };
+    read().with_context(|| format!("cannot use the bridge list in {}", path.display()))
 }
 
 /// Blobs of zeros. Their commitments and their proofs are all the point at infinity.
@@ -56,7 +75,7 @@ fn read_in_time(path: PathBuf) -> Result<Vec<u8>> {
     Ok(bytes.recv_timeout(READ_TIME_MAX).ok().context("its read hangs; check the folder's disk or server")??)
 }
 
-fn open_all(bytes: &[u8], proof: &Proof, point: B256) -> Result<Opened> {
+fn open_all(bytes: &[u8], point: B256) -> Result<Opened> {
     let (blobs, rest) = bytes.as_chunks::<BYTES_PER_BLOB>();
     ensure!(rest.is_empty() && blobs.len() <= BLOBS_MAX, "no batch's blobs have {} bytes", bytes.len());
     let parts = thread::scope(|scope| {
@@ -72,7 +91,6 @@ fn open_all(bytes: &[u8], proof: &Proof, point: B256) -> Result<Opened> {
         all.sidecar.commitments.append(&mut part.sidecar.commitments);
         all.sidecar.cell_proofs.append(&mut part.sidecar.cell_proofs);
     }
-    ensure!(draw_point(proof, &all.sidecar.commitments) == point, "they are damaged, or another batch's");
     Ok(all)
 }
 
@@ -86,12 +104,16 @@ fn open_one(bytes: &[u8; BYTES_PER_BLOB], point: B256) -> Result<Opened> {
     Ok(Opened {
         openings: [&value[..], &commitment[..], &proof[..]].concat(),
         sidecar: Sidecar::new(vec![bytes.into()], vec![Bytes48::new(*commitment)], cell_proofs),
+        bridge: Vec::new(),
     })
 }
 
-/// As contracts/BlobSettlement.sol does.
-fn draw_point(proof: &Proof, commitments: &[Bytes48]) -> B256 {
+/// As contracts/BlobSettlement.sol does, or with a bridge list, contracts/Rollup.sol.
+fn draw_point(Proof { start, end, .. }: &Proof, commitments: &[Bytes48], bridge: Option<&[U256]>) -> B256 {
     let hashes = Vec::from_iter(commitments.iter().map(|commitment| kzg_to_versioned_hash(commitment.as_slice())));
-    let hash = keccak256((proof.start.paymentsHash, proof.end.paymentsHash, hashes).abi_encode_packed());
+    let hash = keccak256(match bridge {
+        None => (start.paymentsHash, end.paymentsHash, hashes).abi_encode_packed(),
+        Some(bridge) => (start.paymentsHash, end.paymentsHash, end.root, hashes, bridge).abi_encode_params(),
+    });
     (U256::from_be_bytes(hash.0) % BLS_MODULUS).into()
 }

@@ -8,7 +8,7 @@ use alloy_sol_types::{SolCall, SolError, SolInterface};
 use alloy_transport::RpcError;
 use anyhow::{Context, Result, bail};
 
-use crate::abi::{Base, Checkpoint, Plain, WithBlobs};
+use crate::abi::{Base, Checkpoint, Plain, Rollup, WithBlobs};
 use crate::rpc::{self, node_error};
 
 const READS_MAX: u32 = 5;
@@ -21,6 +21,8 @@ pub struct Contract {
     pub operator: Address,
     /// The first contracts have only `settle`.
     pub has_settle_from: bool,
+    /// Whether it is a `Rollup`, with a queue of users' requests.
+    has_requests: bool,
 }
 
 /// The contract and its operator, all as of one block.
@@ -33,6 +35,8 @@ pub struct Position {
     pub last_batch: u64,
     pub state: Checkpoint,
     pub verifier: Address,
+    /// When the oldest unserved request was made, in seconds since 1970. It is 0 if none waits.
+    pub oldest_request: u64,
 }
 
 enum Answer {
@@ -44,9 +48,11 @@ impl Contract {
     pub async fn connect(url: &str, address: Address) -> Result<Contract> {
         let node = RootProvider::new(rpc::connect(url, None).context("cannot use --rpc")?);
         let chain_id = node.get_chain_id().await.map_err(node_error)?;
-        let mut contract = Contract { node, chain_id, address, operator: Address::ZERO, has_settle_from: false };
+        let mut contract =
+            Contract { node, chain_id, address, operator: Address::ZERO, has_settle_from: false, has_requests: false };
         contract.operator = contract.get(Base::operatorCall {}, BlockId::latest()).await?;
-        contract.has_settle_from = contract.knows_settle_from().await?;
+        contract.has_requests = contract.view(address, Rollup::headCall {}, BlockId::latest()).await?.is_some();
+        contract.has_settle_from = contract.has_requests || contract.knows_settle_from().await?;
         Ok(contract)
     }
 
@@ -88,11 +94,12 @@ impl Contract {
         let read_nonce =
             async || self.node.get_transaction_count(self.operator).block_id(block).await.map_err(node_error);
         let nonce = read_nonce().await?;
-        let (last_batch, root, payments_hash, verifier) = tokio::try_join!(
+        let (last_batch, root, payments_hash, verifier, oldest_request) = tokio::try_join!(
             self.get(Base::lastBatchIdCall {}, block),
             self.get(Base::rootCall {}, block),
             self.get(Base::paymentsHashCall {}, block),
             self.get(Base::verifierCall {}, block),
+            self.oldest_request(block),
         )?;
         let position = Position {
             block_hash: head.hash,
@@ -102,8 +109,17 @@ impl Contract {
             last_batch,
             state: Checkpoint { root, paymentsHash: payments_hash },
             verifier,
+            oldest_request,
         };
         Ok((read_nonce().await? == nonce).then_some(position))
+    }
+
+    async fn oldest_request(&self, block: BlockId) -> Result<u64> {
+        if !self.has_requests {
+            return Ok(0);
+        }
+        let number = self.get(Rollup::headCall {}, block).await?;
+        Ok(self.get(Rollup::queueCall { number }, block).await?.time)
     }
 
     /// It is 0 in a block from before the contract.
@@ -132,6 +148,12 @@ impl Contract {
     pub async fn rehearse(&self, transaction: TransactionRequest, at: &Position) -> Result<()> {
         let Answer::Reverted(data) = self.call(transaction, at.block_hash.into()).await? else { return Ok(()) };
         match Base::BaseErrors::abi_decode(&data) {
+            Ok(Base::BaseErrors::Frozen(_)) => bail!("the contract is frozen for good: a request waited too long"),
+            Ok(Base::BaseErrors::NotTheNextRequest(Base::NotTheNextRequest { number, .. })) => {
+                bail!(
+                    "the batch does not serve the contract's request {number}, as after a reorg; rewind the sequencer"
+                )
+            }
             Ok(error) => bail!("the contract would revert with {error:?}"),
             Err(_) => bail!(
                 "the contract would revert with {data}; check --gas-limit, and that the keys and the contract agree on blobs"

@@ -18,6 +18,7 @@ pub struct Figures {
     pub lag: Duration,
     pub raises: u64,
     pub is_at_cap: bool,
+    pub oldest_request: u64,
 }
 
 /// Serves whatever text was last sent.
@@ -41,6 +42,12 @@ impl Figures {
             ("lag_seconds", "gauge", "How long this process has known the oldest such proof.", self.lag.as_secs()),
             ("fee_raises_total", "counter", "Bids that replaced a lower one.", self.raises),
             ("at_fee_cap", "gauge", "1 if a transaction waits at half of the caps.", self.is_at_cap.into()),
+            (
+                "oldest_request_time_seconds",
+                "gauge",
+                "When the oldest unserved request came, or 0.",
+                self.oldest_request,
+            ),
             ("failing", "gauge", "1 if the last turn failed. The log says why.", is_failing.into()),
         ];
         String::from_iter(series.map(|(name, kind, help, value)| {

@@ -80,7 +80,7 @@ pub struct Options {
     /// The most to pay for a unit of blob gas. A batch bids at most half, so that it can be withdrawn
     #[arg(long, default_value = "200", value_name = "GWEI", value_parser = wei)]
     pub blob_fee_max: u128,
-    /// Each transaction's gas limit. Gas that is not used is not paid for
+    /// Each transaction's gas limit, to which a bridge list adds its own. Gas that is not used is not paid for
     #[arg(long, default_value_t = 1_500_000, value_name = "GAS")]
     pub gas_limit: u64,
     /// The most transactions that wait for a block at once

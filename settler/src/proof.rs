@@ -1,4 +1,4 @@
-//! A published batch of the payments circuit, in the contract's terms.
+//! A published batch of the circuit `payments` or `rollup`, in the contract's terms.
 
 use std::path::Path;
 
@@ -28,6 +28,14 @@ pub struct Proof {
 pub struct Binding {
     pub point: B256,
     pub payments: u32,
+    /// In gwei. Only `rollup` has them, and then the point binds a bridge list too.
+    pub fees: Option<u64>,
+}
+
+impl Binding {
+    fn new(point: U256, payments: U256, fees: Option<U256>) -> Result<Binding> {
+        Ok(Binding { point: point.into(), payments: payments.try_into()?, fees: fees.map(u64::try_from).transpose()? })
+    }
 }
 
 impl Proof {
@@ -35,8 +43,9 @@ impl Proof {
         let words = public_inputs.iter().map(|word| word.parse()).collect::<Result<Vec<U256>, _>>()?;
         let binding = match words[..] {
             [_, _, _, _] => None,
-            [_, _, _, _, point, _, payments] => Some(Binding { point: point.into(), payments: payments.try_into()? }),
-            _ => bail!("it has {} public inputs, where a batch of payments has 4 or 7; check --queue", words.len()),
+            [_, _, _, _, point, _, payments] => Some(Binding::new(point, payments, None)?),
+            [_, _, _, _, point, _, payments, _, fees, _] => Some(Binding::new(point, payments, Some(fees))?),
+            _ => bail!("it has {} public inputs, where a batch of payments has 4, 7 or 10; check --queue", words.len()),
         };
         Ok(Proof {
             batch_id,

@@ -158,9 +158,10 @@ impl Sender {
         let stops = |nonces, cause| if was_never_taken { Unsendable { nonces, cause }.into() } else { cause };
         let unsendable = |cause| stops(nonce..nonce + 1, cause);
         let payload = self.payload(step, nonce).await.map_err(|cause| stops(nonce..u64::MAX, cause))?;
+        let gas_limit = self.gas_limit.saturating_add(payload.bridge_gas);
         // A later step starts from a state that no block has yet. If it reverts, it is the first step next time.
         if nonce == at.nonce {
-            self.pool.contract.rehearse(self.pool.request(&payload, self.gas_limit), at).await.map_err(unsendable)?;
+            self.pool.contract.rehearse(self.pool.request(&payload, gas_limit), at).await.map_err(unsendable)?;
         }
         // A node may want more than the tip that it suggests, and each kind says so in its own words. So higher tips are
         // tried after any refusal that nothing else explains. Each round starts from the lowest, lest a long trouble of
@@ -169,14 +170,14 @@ impl Sender {
             self.tips_tried_at.is_none_or(|block| at.block_number.abs_diff(block) >= self.raise_after_blocks);
         let mut first_refusal = None;
         let (hash, was_taken) = loop {
-            let signed = self.pool.sign(&payload, self.gas_limit, nonce, bid).await?;
+            let signed = self.pool.sign(&payload, gas_limit, nonce, bid).await?;
             last_check().await?;
             let Submitted { hash, refusal } = self.pool.submit(signed, &payload).await?;
             let Some(refusal) = refusal else {
                 info!(nonce, %hash, tip = bid.tip, fee = bid.gas, blob_fee = bid.blob, "sent: {step}");
                 break (hash, true);
             };
-            let cause = self.cause_of_refusal(step, nonce, bid, at).await?;
+            let cause = self.cause_of_refusal(step, gas_limit, nonce, bid, at).await?;
             if cause == Cause::Another {
                 info!(nonce, "another transaction has the nonce to {step}: {refusal:#}");
                 break (hash, false);
@@ -207,11 +208,18 @@ impl Sender {
         Ok(if is_alike { Pooled::Alike } else { Pooled::Another })
     }
 
-    async fn cause_of_refusal(&self, step: &Step, nonce: u64, bid: Bid, at: &Position) -> Result<Cause> {
+    async fn cause_of_refusal(
+        &self,
+        step: &Step,
+        gas_limit: u64,
+        nonce: u64,
+        bid: Bid,
+        at: &Position,
+    ) -> Result<Cause> {
         if let Some(shortfall) = self.caps.shortfall(self.pool.prices(step.has_blobs(), at).await?) {
             return Ok(Cause::Cap(shortfall));
         }
-        if self.pool.balance().await? < bid.cost_max(self.gas_limit, step.blob_count()) {
+        if self.pool.balance().await? < bid.cost_max(gas_limit, step.blob_count()) {
             return Ok(Cause::Ether);
         }
         let is_ours_waiting = match self.offers.get(&nonce) {

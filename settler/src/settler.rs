@@ -152,6 +152,7 @@ impl Settler {
             lag: self.backlog.longest_wait(),
             raises: self.sender.raises,
             is_at_cap: self.sender.is_at_cap(),
+            oldest_request: self.position.oldest_request,
         }
     }
 }

@@ -4,15 +4,19 @@ use std::fmt;
 use std::path::Path;
 
 use alloy_eips::eip7594::BlobTransactionSidecarEip7594 as Sidecar;
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::{Address, Bytes, U256};
 use alloy_sol_types::{SolCall, SolInterface};
 use anyhow::{Context, Result};
 
 use crate::abi::Plain::PlainCalls;
+use crate::abi::Rollup::RollupCalls;
 use crate::abi::WithBlobs::WithBlobsCalls;
-use crate::abi::{Base, Checkpoint, Plain, WithBlobs};
+use crate::abi::{Base, Checkpoint, Plain, Rollup, WithBlobs};
 use crate::blobs::{self, Opened};
-use crate::proof::Proof;
+use crate::proof::{Binding, Proof};
+
+/// What each pair of words in a bridge list adds to the gas limit.
+const PAIR_GAS: u64 = 10_000;
 
 #[derive(Clone, PartialEq)]
 pub enum Step {
@@ -23,12 +27,18 @@ pub enum Step {
 pub struct Payload {
     pub input: Bytes,
     pub sidecar: Option<Sidecar>,
+    /// What it needs on top of `--gas-limit`.
+    pub bridge_gas: u64,
 }
 
 impl Payload {
     /// A call that only reads, with this many empty blobs.
     pub fn withdrawal(blobs: usize) -> Payload {
-        Payload { input: Base::operatorCall {}.abi_encode().into(), sidecar: (blobs > 0).then(|| blobs::empty(blobs)) }
+        Payload { sidecar: (blobs > 0).then(|| blobs::empty(blobs)), ..Payload::of(Base::operatorCall {}) }
+    }
+
+    fn of(call: impl SolCall) -> Payload {
+        Payload { input: call.abi_encode().into(), sidecar: None, bridge_gas: 0 }
     }
 }
 
@@ -47,46 +57,53 @@ impl Step {
     /// With blobs, this reads a file and computes for a while.
     pub fn payload(&self, blobs_folder: Option<&Path>, has_settle_from: bool) -> Result<Payload> {
         match self {
-            &Step::ChangeVerifier(verifier) => {
-                Ok(Payload { input: Base::changeVerifierCall { verifier }.abi_encode().into(), sidecar: None })
-            }
+            &Step::ChangeVerifier(verifier) => Ok(Payload::of(Base::changeVerifierCall { verifier })),
             Step::Settle { proof, is_routed } => {
-                let Opened { openings, sidecar } = match proof.binding {
+                let Opened { openings, sidecar, bridge } = match proof.binding {
                     Some(binding) if proof.has_blobs() => {
                         let folder =
                             blobs_folder.context("it has blobs, so give the packer's STATE.blobs as --blobs")?;
-                        blobs::open(folder, proof, binding.point)?
+                        blobs::open(folder, proof, binding)?
                     }
                     _ => Opened::default(),
                 };
-                let input = settle_call(proof, *is_routed, openings.into(), has_settle_from);
-                Ok(Payload { input: input.into(), sidecar: proof.has_blobs().then_some(sidecar) })
+                let bridge_gas = PAIR_GAS * (bridge.len() / 2) as u64;
+                let input = settle_call(proof, *is_routed, openings.into(), bridge, has_settle_from);
+                Ok(Payload { input: input.into(), sidecar: proof.has_blobs().then_some(sidecar), bridge_gas })
             }
         }
     }
 }
 
-fn settle_call(proof: &Proof, is_routed: bool, openings: Bytes, has_settle_from: bool) -> Vec<u8> {
+fn settle_call(proof: &Proof, is_routed: bool, openings: Bytes, bridge: Vec<U256>, has_settle_from: bool) -> Vec<u8> {
     let &Proof { batch_id: id, start, end: Checkpoint { root, paymentsHash: hash }, .. } = proof;
     let bytes = if is_routed { [&proof.key[..], &proof.bytes].concat().into() } else { proof.bytes.clone() };
-    match (proof.binding.map(|binding| binding.payments), has_settle_from) {
+    match (proof.binding, has_settle_from) {
         (None, true) => Plain::settleFromCall::new((start, id, root, hash, bytes)).abi_encode(),
         (None, false) => Plain::settleCall::new((id, root, hash, bytes)).abi_encode(),
-        (Some(count), true) => {
-            WithBlobs::settleFromCall::new((start, id, root, hash, count, openings, bytes)).abi_encode()
+        (Some(Binding { payments, fees: Some(fees), .. }), _) => {
+            Rollup::settleFromCall::new((start, id, root, hash, payments, fees, bridge, openings, bytes)).abi_encode()
         }
-        (Some(count), false) => WithBlobs::settleCall::new((id, root, hash, count, openings, bytes)).abi_encode(),
+        (Some(Binding { payments, .. }), true) => {
+            WithBlobs::settleFromCall::new((start, id, root, hash, payments, openings, bytes)).abi_encode()
+        }
+        (Some(Binding { payments, .. }), false) => {
+            WithBlobs::settleCall::new((id, root, hash, payments, openings, bytes)).abi_encode()
+        }
     }
 }
 
 /// The id and the end of the batch that a call would settle, if it would settle any.
 pub fn settled_by(input: &[u8]) -> Option<(u64, Checkpoint)> {
-    let (id, root, hash) = match (PlainCalls::abi_decode(input), WithBlobsCalls::abi_decode(input)) {
-        (Ok(PlainCalls::settle(call)), _) => (call.batchId, call.newRoot, call.newPaymentsHash),
-        (Ok(PlainCalls::settleFrom(call)), _) => (call.batchId, call.newRoot, call.newPaymentsHash),
-        (_, Ok(WithBlobsCalls::settle(call))) => (call.batchId, call.newRoot, call.newPaymentsHash),
-        (_, Ok(WithBlobsCalls::settleFrom(call))) => (call.batchId, call.newRoot, call.newPaymentsHash),
-        (Err(_), Err(_)) => return None,
+    let calls = (PlainCalls::abi_decode(input), WithBlobsCalls::abi_decode(input), RollupCalls::abi_decode(input));
+    let (id, root, hash) = match calls {
+        (Ok(PlainCalls::settle(call)), ..) => (call.batchId, call.newRoot, call.newPaymentsHash),
+        (Ok(PlainCalls::settleFrom(call)), ..) => (call.batchId, call.newRoot, call.newPaymentsHash),
+        (_, Ok(WithBlobsCalls::settle(call)), _) => (call.batchId, call.newRoot, call.newPaymentsHash),
+        (_, Ok(WithBlobsCalls::settleFrom(call)), _) => (call.batchId, call.newRoot, call.newPaymentsHash),
+        (.., Ok(RollupCalls::settle(call))) => (call.batchId, call.newRoot, call.newPaymentsHash),
+        (.., Ok(RollupCalls::settleFrom(call))) => (call.batchId, call.newRoot, call.newPaymentsHash),
+        _ => return None,
     };
     Some((id, Checkpoint { root, paymentsHash: hash }))
 }

@@ -70,7 +70,13 @@ impl Anvil {
         self.as_governor(Some(self.settlement), allowCall { verifier, isAllowed: true }.abi_encode()).await;
     }
 
-    async fn as_governor(&self, to: Option<Address>, input: Vec<u8>) -> Option<Address> {
+    pub async fn view<C: SolCall>(&self, call: C) -> C::Return {
+        let request = json!({ "to": self.settlement, "input": Bytes::from(call.abi_encode()) });
+        let answer: Bytes = serde_json::from_value(self.ask("eth_call", json!([request, "latest"])).await).unwrap();
+        C::abi_decode_returns(&answer).unwrap()
+    }
+
+    pub async fn as_governor(&self, to: Option<Address>, input: Vec<u8>) -> Option<Address> {
         let from = self.node.get_accounts().await.unwrap()[0];
         let request = json!({ "from": from, "to": to, "gas": "0x500000", "input": Bytes::from(input) });
         let hash = serde_json::from_value(self.ask("eth_sendTransaction", json!([request])).await).unwrap();

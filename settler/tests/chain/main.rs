@@ -2,6 +2,7 @@
 
 mod abandoned;
 mod anvil;
+mod bridge;
 mod busy_pool;
 mod cluster;
 mod faults;
@@ -37,6 +38,9 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, faults::troubles);
         start(scope, rollup, faults::wrong_settings);
         start(scope, rollup, largest::settles_after_pruned_outcomes);
+        start(scope, rollup, bridge::the_longest_list_gets_its_gas);
+        start(scope, rollup, bridge::nothing_is_paid_for_a_changed_request_or_after_a_freeze);
+        start(scope, rollup, bridge::an_abandoned_batch_is_withdrawn_after_a_restart);
         for node in NODES {
             start(scope, rollup, async move |rollup| abandoned::is_withdrawn(rollup, node).await);
         }
@@ -131,6 +135,21 @@ async fn batches_with_no_blobs_settle_as_they_come_on_either_contract() {
         reports(settler, &[("included_batch", 3), ("confirmed_batch", 0), ("lag_batches", 3)]).await;
         serves_what_the_alerts_watch(settler).await;
     }
+}
+
+/// The example's files do not exist, so a settler that has taken all its settings stops at the first of them.
+#[tokio::test]
+async fn the_service_starts_the_settler_with_the_example_settings() {
+    let read = |name| std::fs::read_to_string(repository().join("deploy").join(name)).unwrap();
+    assert!(read("systemd/tutti-settler.service").contains("\nExecStart=tutti-settler $SETTLER_FLAGS\n"));
+    let empty = tempfile::tempdir().unwrap();
+    let settings = read("settler.env").replace("/etc/tutti-settler", empty.path().to_str().unwrap());
+    let variables = settings.lines().filter(|line| !line.starts_with('#')).map(|line| line.split_once('=').unwrap());
+    let variables = std::collections::HashMap::<_, _>::from_iter(variables);
+    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_tutti-settler"));
+    let mut settler = Running::start(command.envs(&variables).args(variables["SETTLER_FLAGS"].split(' ')));
+    assert_eq!(settler.exit_code().await, Some(1));
+    assert!(settler.log().contains("cannot read --token-file"));
 }
 
 async fn serves_what_the_alerts_watch(settler: &Running) {

@@ -10,6 +10,7 @@ use serde_json::Value;
 use tokio::process::Command;
 
 use crate::anvil::{Anvil, OPERATOR_KEY, compile};
+use crate::bridge;
 use crate::cluster::Cluster;
 use crate::gateway::SECRET;
 use crate::stand_in::TAKES_ANYTHING;
@@ -34,6 +35,7 @@ pub struct Rollup {
     next_verifier: Bytes,
     pub settlement: Bytes,
     pub first_settlement: Bytes,
+    pub with_bridge: Bytes,
     pub stand_in: Bytes,
 }
 
@@ -46,7 +48,7 @@ impl Rollup {
         cluster.run("export-verifier --keys keys/v2 --force --out Next.sol").await;
         fs::write(cluster.dir().join("StandIn.sol"), TAKES_ANYTHING).unwrap();
         let code = async |file: &str, name| compile(&cluster.dir().join(file), name).await;
-        let ((first, last), small, large, router, next_verifier, settlement, first_settlement, stand_in) = tokio::join!(
+        let ((first, last), small, large, router, next_verifier, settlement, first_settlement, with_bridge, stand_in) = tokio::join!(
             fill_queue(&cluster),
             code("Sizes.sol", "TuttiVerifier0"),
             code("Sizes.sol", "TuttiVerifier1"),
@@ -54,6 +56,7 @@ impl Rollup {
             code("Next.sol", "TuttiVerifier"),
             code("Settlement.sol", "BlobSettlement"),
             first_contract("BlobSettlement"),
+            bridge::contract(cluster.dir()),
             code("StandIn.sol", "StandIn"),
         );
         Rollup {
@@ -65,6 +68,7 @@ impl Rollup {
             next_verifier,
             settlement,
             first_settlement,
+            with_bridge,
             stand_in,
         }
     }
