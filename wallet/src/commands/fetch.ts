@@ -1,0 +1,70 @@
+// `fetch`: keeps an archive from which `tutti rollup rebuild` gets the state. It needs nothing of the operator's.
+//
+//     NUMBER.blobs    a batch's blobs. The number is its place in the chain, since ids may repeat after a change of operator
+//     keys.json       a line for each sign-up
+//
+// It takes only finalized blocks, so no file ever has to be taken back.
+
+import { existsSync } from "node:fs";
+import { mkdir } from "node:fs/promises";
+import { join } from "node:path";
+import { toHex } from "viem";
+
+import { Beacon } from "../beacon.js";
+import { ORDINARY, replaceFile } from "../files.js";
+import { Problem, tell } from "../problem.js";
+import type { Rollup } from "../rollup.js";
+
+/** A block has fewer events than this. */
+const EVENTS_PER_BLOCK = 1_000_000n;
+
+export async function fetchArchive(rollup: Rollup, beaconUrl: URL, archive: string): Promise<void> {
+  const { node, read } = rollup;
+  const blockNumber = await rollup.finalBlock();
+  if (!(await node.getCode({ address: rollup.address, blockNumber }))) {
+    throw new Problem("the contract is not in a finalized block yet");
+  }
+  // Now, since a node drops a block's state within minutes.
+  const end = [await read.root({ blockNumber }), await read.paymentsHash({ blockNumber })];
+  await mkdir(archive, { recursive: true });
+
+  let beacon: Beacon | undefined;
+  let [lastHash, fetched, missing] = [0n, 0, 0];
+  for await (const settled of rollup.settlements(blockNumber)) {
+    const isEmpty = settled.args.paymentsHash === lastHash;
+    lastHash = settled.args.paymentsHash;
+    const file = join(archive, `${settled.blockNumber * EVENTS_PER_BLOCK + BigInt(settled.logIndex)}.blobs`);
+    if (isEmpty || existsSync(file)) continue;
+    // The contract has checked that the batch's blobs are all those of the transaction.
+    const { blobVersionedHashes } = await node.getTransaction({ hash: settled.transactionHash });
+    if (!blobVersionedHashes?.length) throw new Problem(`the node omits the blobs of ${settled.transactionHash}`);
+    const { timestamp } = await node.getBlock({ blockNumber: settled.blockNumber });
+    beacon ??= await Beacon.connect(beaconUrl);
+    try {
+      await replaceFile(file, Buffer.concat(await beacon.blobs(timestamp, blobVersionedHashes)), ORDINARY);
+      fetched++;
+    } catch (error) {
+      // The later batches' blobs will be dropped too, so they are fetched all the same.
+      if (!(error instanceof Problem)) throw error;
+      tell(`Cannot fetch batch ${settled.args.batchId}: ${error.message}.`);
+      missing++;
+    }
+  }
+  if (lastHash !== end[1]) throw new Problem("the node omits some of the contract's events; give another --rpc");
+  await replaceFile(join(archive, "keys.json"), keys(rollup, blockNumber), ORDINARY);
+
+  tell(`Batches fetched: ${fetched}.`);
+  if (missing > 0) {
+    throw new Problem(
+      `batches missing: ${missing}. Nodes drop blobs after about 18 days, so run this again with an archive's --beacon`,
+    );
+  }
+  if ((await read.paymentsHash()) !== end[1]) tell("Later batches are settled, but not final yet.");
+  console.log(end.map((word) => toHex(word, { size: 32 })).join(","));
+}
+
+async function* keys(rollup: Rollup, lastBlock: bigint): AsyncGenerator<string> {
+  for await (const { kind, index, key } of rollup.requests(0n, lastBlock)) {
+    if (kind === "sign-up") yield `${JSON.stringify({ index, key: toHex(key, { size: 32 }) })}\n`;
+  }
+}

@@ -1,0 +1,85 @@
+// `pay` and `withdraw`, which are signed and go to the sequencer.
+
+import { zeroAddress } from "viem";
+
+import { REFUSALS } from "../abi.js";
+import { ether, type Recipient } from "../input.js";
+import { FEE_UNIT_GWEI, sign } from "../operation.js";
+import { Problem } from "../problem.js";
+import { Sequencer } from "../sequencer.js";
+import type { Wallet } from "../wallet.js";
+
+/** A higher fee than this is paid only if the user names it. */
+const UNASKED_FEE_MAX_GWEI = 100_000n;
+
+/** What the user may set in place of the wallet. */
+export interface Terms {
+  fee: number | undefined;
+  nonce: number | undefined;
+}
+
+type Intent = { kind: "payment"; to: number; amount: bigint } | { kind: "withdrawal"; amount: bigint };
+
+export async function pay(wallet: Wallet, url: URL, to: Recipient, amount: bigint, terms: Terms): Promise<void> {
+  const owner = await wallet.rollup.finalOwner(to.index);
+  if (owner === zeroAddress) {
+    throw new Problem(`account ${to.index} has no owner in the finalized block; after a sign-up, wait for finality`);
+  }
+  if (owner !== to.owner) {
+    throw new Problem(`${to.owner} does not own account ${to.index}; ask for the recipient's INDEX:OWNER again`);
+  }
+  const promise = await submit(wallet, url, { kind: "payment", to: to.index, amount }, terms);
+  console.log(`Paid ${ether(amount)} to ${to.index}:${to.owner}, ${promise}.`);
+}
+
+export async function withdraw(wallet: Wallet, url: URL, amount: bigint, terms: Terms): Promise<void> {
+  const promise = await submit(wallet, url, { kind: "withdrawal", amount }, terms);
+  console.log(`Withdrew ${ether(amount)}, ${promise}. Once that is settled, claim it.`);
+}
+
+/** A signature stays valid whatever the sequencer answers, so all that can be checked is checked before it is made. */
+async function submit(wallet: Wallet, url: URL, intent: Intent, terms: Terms): Promise<string> {
+  const { rollup, folder } = wallet;
+  if (await rollup.read.frozen()) throw new Problem(REFUSALS.Frozen);
+  const from = await wallet.account();
+  const key = await wallet.key();
+  if (key.x !== (await rollup.read.keys([from]))) {
+    throw new Problem(
+      `key number ${wallet.keyNumber} is not the key of account ${from}; check --key-number and --dir. ` +
+        "If the key is lost, `tutti-wallet exit` needs none",
+    );
+  }
+  const sequencer = await Sequencer.connect(url, rollup);
+  const told = await sequencer.account(from);
+  if (told.key !== key.x) throw new Problem("the sequencer has not taken your sign-up yet; it waits for finality");
+
+  const fee = terms.fee ?? sequencer.status.least_fees[intent.kind];
+  const feeGwei = BigInt(fee) * FEE_UNIT_GWEI;
+  if (terms.fee === undefined && feeGwei > UNASKED_FEE_MAX_GWEI) {
+    throw new Problem(`the sequencer wants a fee of ${ether(feeGwei)}. If you agree, give that as --fee`);
+  }
+  // A sequencer could report a failure, keep the operation, and have it signed again under the next nonce.
+  const nonce = terms.nonce ?? (await folder.nonce(from));
+  if (terms.nonce === undefined && nonce !== told.nonce) throw new Problem(disagreement(nonce, told.nonce));
+  if (intent.amount + feeGwei > told.balance) {
+    throw new Problem(`your balance is ${ether(told.balance)}, less than the amount and the fee of ${ether(feeGwei)}`);
+  }
+
+  const operation = sign(key.secret, rollup.domain, { ...intent, from, fee, nonce });
+  const block = await sequencer.submit(operation).catch((error: Error) => {
+    throw new Problem(`${error.message}. The ${intent.kind} may still take effect, until another uses nonce ${nonce}`);
+  });
+  await folder.saveNonce(from, nonce + 1);
+  return `with a fee of ${ether(feeGwei)} and nonce ${nonce}, in the sequencer's block ${block}`;
+}
+
+function disagreement(counted: number, told: number): string {
+  const cause =
+    told > counted
+      ? "An operation that seemed to fail may have taken effect, or you signed elsewhere"
+      : "It has dropped operations that it had promised, and they stay valid until others use their nonces";
+  return (
+    `this wallet's next nonce is ${counted}, but the sequencer says ${told}. ${cause}. ` +
+    `Check your balance, and to go on give --nonce ${told}`
+  );
+}

@@ -1,0 +1,193 @@
+// The installed command, against mistakes, reorgs, odd signers and a sequencer that lies.
+
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { join } from "node:path";
+import { describe, it } from "node:test";
+import { type Hex, parseEther, parseGwei, toHex, zeroAddress } from "viem";
+
+import { SIGN_UP_FEE_GWEI } from "../devnet/operator.js";
+import { ABI } from "../src/abi.js";
+import { deriveKey, sign } from "../src/index.js";
+import { until } from "../src/rollup.js";
+import { ROLLUP, stage } from "./stage.js";
+import { PATIENT, Relay } from "./support.js";
+
+const SIGN_UP_FEE = parseGwei(`${SIGN_UP_FEE_GWEI}`);
+
+describe("the wallet", { concurrency: true }, () => {
+  it("has the contract's ABI", () => {
+    const fields = ["type", "inputs", "outputs", "indexed", "stateMutability"];
+    const shape = (item: object) => JSON.stringify(item, fields).replaceAll(',"indexed":false', "");
+    for (const item of ABI) {
+      const real = ROLLUP.abi.find((other) => "name" in other && other.name === item.name);
+      assert.equal(shape(item), real && shape(real), item.name);
+    }
+  });
+
+  it("pays only an index that the finalized block gives to the named owner", PATIENT, async (test) => {
+    const { client, contract, derivation, domain, node, sequencer, alice, bob, treasury, as } = await stage(test);
+    const payer = as("treasury");
+    await payer.succeeds("tutti-wallet sign-up 1");
+    node.finalBlock = await client.getBlockNumber();
+    const id = await client.snapshot();
+    assert.equal(await as("alice").succeeds("tutti-wallet sign-up 0.5"), `2:${alice.address}`);
+    await payer.fails(`tutti-wallet pay 2:${alice.address} 0.1`, /account 2 has no owner in the finalized block/);
+
+    // A reorg swaps two sign-ups, and is then final.
+    await client.revert({ id });
+    assert.equal(await as("bob").succeeds("tutti-wallet sign-up 0.5"), `2:${bob.address}`);
+    const { x } = await deriveKey(alice, derivation);
+    await contract.write.signUp([x], { account: alice, value: SIGN_UP_FEE });
+    await until(async () => (await contract.read.tail()) === 3n);
+    node.finalBlock = undefined;
+
+    await payer.fails(`tutti-wallet pay 2:${alice.address} 0.1`, /does not own account 2/);
+    await payer.fails(`tutti-wallet pay 9:${zeroAddress} 0.1`, /not all of them 0/);
+    assert.equal(sequencer.seen.length, 0);
+    assert.match(await as("alice").succeeds("tutti-wallet deposit 0.25"), new RegExp(` to 3:${alice.address}`));
+    await payer.succeeds(`tutti-wallet pay 3:${alice.address} 0.1`);
+    const payment = { kind: "payment", from: 1, to: 3, amount: 100_000_000n, fee: 10, nonce: 0 } as const;
+    assert.deepEqual(sequencer.seen, [sign((await deriveKey(treasury, derivation)).secret, domain, payment)]);
+  });
+
+  it("lets no lie of the sequencer's get a second signature or a high fee", PATIENT, async (test) => {
+    const { sequencer, treasury, as } = await stage(test);
+    const alice = as("alice");
+    await alice.succeeds("tutti-wallet sign-up 1");
+    const pay = `tutti-wallet pay 0:${treasury.address} 0.1`;
+    const refuses = async (lie: Partial<typeof sequencer>, why: RegExp) => {
+      const [truth, count] = [{ ...sequencer }, sequencer.seen.length];
+      Object.assign(sequencer, lie);
+      await alice.fails(pay, why);
+      assert.equal(sequencer.seen.length, count);
+      Object.assign(sequencer, truth);
+    };
+    await refuses({ contract: treasury.address }, /another rollup's/);
+    await refuses({ hasKeys: false }, /has not taken your sign-up yet/);
+    await refuses({ fee: 10_001 }, /wants a fee of 0.00010001 ether/);
+    await refuses({ balance: "100000099" }, /less than the amount and the fee/);
+    await refuses({ balance: "-1" }, /no valid `balance`/);
+
+    // It keeps a payment that it says it has refused, and invites the user to try again.
+    sequencer.answer = () => [422, { detail: "try again\u001b[2J" }];
+    await alice.fails(pay, /422: "try again\?\[2J"\. The payment may still take effect, until another uses nonce 0/);
+    await refuses({ nonce: 1 }, /next nonce is 0, but the sequencer says 1/);
+
+    // An honest retry sends the very same operation, also after an answer that says to wait.
+    sequencer.answer = () => (sequencer.seen.length === 2 ? [503, {}] : [200, { block: 1 }]);
+    await alice.succeeds(pay);
+    assert.deepEqual(sequencer.seen, Array(3).fill(sequencer.seen[0]));
+    await refuses({ nonce: 0 }, /dropped operations that it had promised/);
+
+    await alice.succeeds("tutti-wallet withdraw 0.000000001 --nonce 7 --fee 0.002");
+    const { signature: _, ...signed } = sequencer.seen[3] ?? assert.fail();
+    assert.deepEqual(signed, { kind: "withdrawal", from: 1, amount: "1", fee: 200_000, nonce: 7 });
+  });
+
+  it("finds its account on another computer, and never signs up twice", PATIENT, async (test) => {
+    const { client, contract, derivation, node, alice, bob, as } = await stage(test);
+    // Somebody who has seen the key signs up with it first.
+    await contract.write.signUp([(await deriveKey(alice, derivation)).x], { account: bob, value: SIGN_UP_FEE });
+    await until(async () => (await contract.read.tail()) === 1n);
+    await as("alice").fails("tutti-wallet deposit 1", /has no account with key number 0/);
+    await as("alice").fails("tutti-wallet deposit 1 --account 1", /does not own account 1/);
+    await as("alice").succeeds("tutti-wallet sign-up 0.1");
+
+    node.answer = ({ method, params }) => {
+      const { fromBlock, toBlock } = (params?.[0] ?? {}) as { fromBlock?: Hex; toBlock?: Hex };
+      const isLong = method === "eth_getLogs" && Number(toBlock) > Number(fromBlock) + 1;
+      return isLong ? { error: { code: -32602, message: "at most 2 blocks" } } : undefined;
+    };
+    const elsewhere = as("alice").with({ TUTTI_WALLET_DIR: "elsewhere" });
+    await elsewhere.fails("tutti-wallet sign-up 0.1", new RegExp(`signed up already, as 2:${alice.address}`));
+    assert.match(await elsewhere.succeeds("tutti-wallet balance"), /Waiting +request 1: sign-up of 0.1 ether\nFreezes/);
+
+    // After a leak, the new account is the one that is used.
+    assert.equal(await elsewhere.succeeds("tutti-wallet sign-up 0.2 --key-number 1"), `3:${alice.address}`);
+    assert.match(await elsewhere.succeeds("tutti-wallet deposit 0.3"), / to 3:/);
+    await elsewhere.fails("tutti-wallet withdraw 0.1 --account 2", /key number 1 is not the key of account 2/);
+    assert.equal(await client.getBalance({ address: contract.address }), parseEther("0.6") + 3n * SIGN_UP_FEE);
+  });
+
+  for (const flaw of ["differs", "is guessable"]) {
+    it(`keeps a random secret in a private file if a signer's answer ${flaw}`, PATIENT, async (test) => {
+      const { chain, client, contract, domain, sequencer, alice, as } = await stage(test);
+      const signer = await Relay.start(chain.url);
+      let answers = 0;
+      signer.answer = async ({ method, params }) => {
+        if (method === "eth_accounts") return { result: [alice.address] };
+        if (method !== "eth_signTypedData_v4") return undefined;
+        const signature = await alice.signTypedData(JSON.parse(params?.[1] as string));
+        // Signers write the last byte as 27 or 28, or as 0 or 1.
+        const other = signature.slice(0, -2) + toHex(Number(`0x${signature.slice(-2)}`) - 27, { size: 1 }).slice(2);
+        return { result: flaw === "differs" ? [signature, other][answers++ % 2] : "0x" };
+      };
+      await client.impersonateAccount({ address: alice.address });
+      const user = as("alice").with({ TUTTI_KEY_FILE: "", TUTTI_WALLET_SIGNER_URL: signer.url });
+      await user.succeeds("umask 0; tutti-wallet sign-up 1");
+      await user.succeeds("umask 0; tutti-wallet withdraw 0.1");
+      assert.equal(await user.succeeds("find .tutti-wallet -printf '%y%m\\n' | sort -u"), "d700\nf600");
+      const secret = BigInt(await user.succeeds("cat .tutti-wallet/*/key-0.secret"));
+      const withdrawal = { kind: "withdrawal", from: 1, amount: 100_000_000n, fee: 1000, nonce: 0 } as const;
+      assert.deepEqual(sequencer.seen, [sign(secret, domain, withdrawal)]);
+
+      // With the secret lost, the owner can still leave.
+      await user.succeeds("rm -r .tutti-wallet; tutti-wallet exit --account 1");
+      assert.equal(await contract.read.tail(), 2n);
+    });
+  }
+
+  it("sends nothing on bad input, and repeats no secret", PATIENT, async (test) => {
+    const { programs, client, node, alice, bob, as } = await stage(test);
+    const key = readFileSync(join(programs.folder, "alice.key"), "utf8").trim();
+    const broken = await Relay.start(node.url);
+    broken.answer = () => Promise.reject(new Error());
+    const withFile = (make: string) => `umask 77; ${make} > odd.key; tutti-wallet sign-up 1 --key-file odd.key`;
+    const cases: [string, RegExp][] = [
+      [`tutti-wallet sign-up ${key}`, /must be a number of ether/],
+      [`tutti-wallet ${key}`, /unknown command/],
+      ["tutti-wallet sign-up 100", /too little ether on Ethereum/],
+      [`tutti-wallet sign-up 1 --key-file ${key}`, /cannot read --key-file: ENOENT/],
+      [withFile("cat alice.key alice.key"), /64 hex digits and nothing else/],
+      [withFile("printf %064d 0"), /no Ethereum key/],
+      ["install -m 644 alice.key open.key; tutti-wallet sign-up 1 --key-file open.key", /chmod 600/],
+      [`tutti-wallet sign-up 1 --contract ${bob.address}`, /has no rollup at/],
+      [`tutti-wallet sign-up 1 --rpc ${broken.url}/${key}`, /does not answer/],
+      ["tutti-wallet escape --refunds-only", /not frozen/],
+      ["tutti-wallet escape", /pipe in what/],
+      [`echo '{"index": 1}' | tutti-wallet escape`, /no valid `balance`/],
+    ];
+    for (const [script, why] of cases) {
+      assert.ok(!(await as("alice").fails(script, why)).includes(key.slice(2)), script);
+    }
+    node.answer = ({ params }) => (params?.[1] === "pending" ? { result: "0x1" } : undefined);
+    await as("alice").fails("tutti-wallet sign-up 1", /an earlier transaction of .* still waits/);
+    assert.equal(await client.getTransactionCount({ address: alice.address, blockTag: "pending" }), 0);
+  });
+
+  it("gets unserved requests refunded with no archive, and signs nothing once frozen", PATIENT, async (test) => {
+    const { client, contract, sequencer, bob, as, freeze } = await stage(test);
+    // As Notepad saves a file.
+    await as("alice").succeeds(`umask 77; printf '\\xef\\xbb\\xbf%s\\r\\n' "$(cut -c3- alice.key)" > saved.key`);
+    const alice = as("saved");
+    await alice.succeeds("tutti-wallet sign-up 0.5");
+    await alice.fails("tutti-wallet claim", /nothing is owed/);
+    await Promise.all([
+      alice.fails("tutti-wallet deposit 0.25 --wait", /no batch served the request, and .* frozen/),
+      until(async () => (await contract.read.tail()) === 2n).then(freeze),
+    ]);
+
+    await alice.fails("tutti-wallet deposit 1", /frozen for good/);
+    await alice.fails("tutti-wallet withdraw 0.1", /frozen for good/);
+    await alice.fails("tutti-wallet claim --wait", /nothing is owed .* frozen/);
+    assert.equal(sequencer.seen.length, 0);
+    for (const _ of ["first", "again"]) {
+      assert.match(await alice.succeeds("tutti-wallet escape --refunds-only"), /is owed 0.75 ether/);
+    }
+    await alice.fails(`tutti-wallet claim --to ${contract.address}`, /takes no ether/);
+    await alice.succeeds(`tutti-wallet claim --to ${bob.address}`);
+    assert.equal(await client.getBalance({ address: bob.address }), parseEther("100.75"));
+    assert.equal(await client.getBalance({ address: contract.address }), SIGN_UP_FEE);
+  });
+});
