@@ -42,10 +42,11 @@ pub fn chart(sh: &Shell, args: &[String]) -> Result<()> {
 pub fn playbook(sh: &Shell) -> Result<()> {
     tools::install(sh, &[Tool::Network, Tool::Ansible])?;
     let (program, scratch) = (dist::program(sh)?, sh.create_temp_dir()?);
+    let package = dist::debian_package(sh, &program, dist::VERSION, scratch.path())?;
     let next = dist::debian_package(sh, &program, &format!("{}+next", dist::VERSION), scratch.path())?;
     let earlier_source = earlier_source(sh, &sh.create_dir(dist::target_dir(sh).join("deploy-test"))?)?;
     let earlier_program = build_earlier(sh, &earlier_source)?;
-    let files = [program, dist::build(sh)?, scratch.path().join(next), earlier_program, earlier_source];
+    let files = [program, scratch.path().join(package), scratch.path().join(next), earlier_program, earlier_source];
     run_as_root(sh, "tests/deploy/playbook.py", files)
 }
 

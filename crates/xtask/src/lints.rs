@@ -6,7 +6,7 @@ use xshell::{Shell, cmd};
 use crate::pool::Job;
 use crate::schedule::Kind::Computing;
 use crate::steps::run_quietly;
-use crate::{dist, known_issues, ledger_mutants, mutants, pages, python, settler, test_lists, tidy};
+use crate::{dist, known_issues, ledger_mutants, mutants, pages, python, settler, test_lists, tidy, wallet};
 
 pub fn jobs() -> Vec<Job<'static>> {
     vec![
@@ -17,6 +17,7 @@ pub fn jobs() -> Vec<Job<'static>> {
             clippy(&turn.sh, &["--package=tutti", "--no-default-features"])
         }),
         Job::new("rustfmt and clippy, on the settler", Computing, (3, 60), |turn| settler::lint(&apart(&turn.sh))),
+        Job::new("tsc and Biome, on the wallet", Computing, (1, 20), |turn| wallet::lint(&turn.sh)),
         Job::new("ruff and mypy", Computing, (1, 40), |turn| python::check(&turn.sh)),
     ]
 }

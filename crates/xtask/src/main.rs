@@ -17,6 +17,7 @@ mod pool;
 mod processes;
 mod programs;
 mod python;
+mod release;
 mod schedule;
 mod settler;
 mod steps;
@@ -25,6 +26,7 @@ mod test_lists;
 mod tidy;
 mod tools;
 mod variant;
+mod wallet;
 mod watchdog;
 
 use std::os::unix::process::CommandExt;
@@ -55,15 +57,17 @@ usage: cargo xtask ci [--list] [--unfinished] [STEP...] [--skip STEP]...
        cargo xtask ledger-mutants
                                  show that the ledger's simulation notices each missing rule
        cargo xtask settler-test  the settler's tests, between a cluster and a local Ethereum node
+       cargo xtask wallet-test   the wallet's tests, on whole rollups
+       cargo xtask rollup FOLDER run a chain, the contracts, a cluster, the sequencer and the settler in a new folder, until Ctrl-C
        cargo xtask emulated      the kernels' tests under qemu, on aarch64 and on an x86-64 with only AVX2
        cargo xtask soundness     install Coq, check the proof of soundness, and try it on verifiers that are not sound
        cargo xtask tools         only install what the tests need
-       cargo xtask lint          `tidy`, rustfmt, clippy with and without the optional features, ruff and mypy
+       cargo xtask lint          `tidy`, rustfmt, clippy with and without the optional features, ruff, mypy, tsc and Biome
        cargo xtask tidy          check that modules do not import each other in a circle, that pages' commands are in sh blocks,
                                  that every file of tests runs, that the known issues name each expected failure,
                                  and that the mutants still fit the source
        cargo xtask deny [CHECKS] cargo-deny's checks: advisories, bans, licenses and sources [default: all]
-       cargo xtask dist          build the release archive and the Debian package, in target/dist
+       cargo xtask dist          build the release archive, the Debian packages and the wallet's package, in target/dist
        cargo xtask image         build the container image, in target/dist
        cargo xtask deploy-test [playbook | chart [--tutti PROGRAM] [--earlier-tutti PROGRAM] [STORY...]]
                                  run the Helm chart on a real Kubernetes, and the Ansible playbooks on test hosts";
@@ -83,13 +87,15 @@ fn main() -> Result<()> {
         Some(("ledger-mutants", [])) => ledger_mutants::hunt(&sh),
         Some(("ledger-seeds", [seeds])) => ledger_seeds(&sh, seeds),
         Some(("settler-test", [])) => settler_test(&sh),
+        Some(("wallet-test", [])) => wallet::build_and_test(&sh),
+        Some(("rollup", [folder])) if !folder.starts_with('-') => wallet::run_rollup(&sh, folder),
         Some(("emulated", [])) => emulated(&sh),
         Some(("soundness", [])) => soundness(&sh),
         Some(("tools", [])) => tools::install(&sh, &needs::EVERYTHING),
         Some(("lint", [])) => run_steps(&sh, lints::jobs(), false, &Choice::default()),
         Some(("tidy", [])) => lints::tidy(&sh),
         Some(("deny", checks)) => deny(&sh, checks),
-        Some(("dist", [])) => dist::build(&sh).map(drop),
+        Some(("dist", [])) => release::build(&sh),
         Some(("image", [])) => image::build(&sh).map(drop),
         Some(("deploy-test", [])) => deploy_test::chart(&sh, &[]).and_then(|()| deploy_test::playbook(&sh)),
         Some(("deploy-test", [part, rest @ ..])) if part == "chart" => deploy_test::chart(&sh, rest),

@@ -1,6 +1,6 @@
-//! Builds, lints and tests the settler, which is a workspace of its own. Its build is not optimised, to be cheap.
+//! Builds, lints and tests the settler, which is a workspace of its own. Only a release of it is optimised.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use anyhow::Result;
 use xshell::{Cmd, Shell, cmd};
@@ -15,6 +15,21 @@ pub fn lint(sh: &Shell) -> Result<()> {
     run_quietly(sh, cargo(sh, "clippy").args(["--quiet", "--all-targets", "--", "--deny", "warnings"]))
 }
 
+pub fn build(sh: &Shell) -> Result<()> {
+    Ok(cargo(sh, "build").run()?)
+}
+
+/// Builds the program that ships, and returns its path.
+pub fn release(sh: &Shell) -> Result<PathBuf> {
+    cargo(sh, "build").arg("--release").run()?;
+    Ok(folder(sh, "release").join("tutti-settler"))
+}
+
+/// Where a profile's program is.
+pub fn folder(sh: &Shell, profile: &str) -> PathBuf {
+    target_dir(sh).join(profile)
+}
+
 pub fn build_tests(sh: &Shell) -> Result<()> {
     run_quietly(sh, cargo(sh, "test").args(["--quiet", "--no-run"]))
 }
@@ -25,6 +40,10 @@ pub fn tests<'a>(sh: &'a Shell, tutti: &Path) -> Cmd<'a> {
 }
 
 fn cargo<'a>(sh: &'a Shell, command: &str) -> Cmd<'a> {
-    let target = dist::target_dir(sh).join("settler");
+    let target = target_dir(sh);
     cmd!(sh, "cargo {command} {MANIFEST} --locked --target-dir {target}")
+}
+
+fn target_dir(sh: &Shell) -> PathBuf {
+    dist::target_dir(sh).join("settler")
 }

@@ -11,13 +11,14 @@ use crate::pool::{Job, Turn};
 use crate::programs::{Program, Programs};
 use crate::schedule::Kind::{self, Build, Computing, Timed};
 use crate::steps::run_quietly;
-use crate::{dist, known_issues, ledger_mutants, mutants, needs, settler, tools};
+use crate::{dist, known_issues, ledger_mutants, mutants, needs, settler, tools, wallet};
 
 const TOOLS: &str = "tools";
 const TESTS: &str = "build the tests";
 const SHIPPED: &str = "build the shipped program";
 const MUTANTS: &str = "build the mutants";
 const SETTLER: &str = "build the settler";
+const WALLET: &str = "build the wallet";
 
 /// How test programs share the machine, by the starts of their names. The first row that fits counts.
 /// A program that computes must depend on no timeout. Any that has no row is timed.
@@ -183,15 +184,19 @@ fn of_the_shipped_program(in_memory: bool) -> Vec<Job<'static>> {
     };
     let mut jobs = vec![
         Job::new(SHIPPED, Build, (12, 300), |Turn { sh, .. }| {
-            let (target, programs) = (shipped_dir(sh), ["--workspace", "--bin=tutti", "--bin=tutti-poisoned"]);
+            let (target, programs) =
+                (shipped_dir(sh), ["--workspace", "--bin=tutti", "--bin=tutti-poisoned", "--bin=sequencer"]);
             run_quietly(sh, cmd!(sh, "cargo build --quiet --release --locked --target-dir {target} {programs...}"))
         }),
         Job::new(MUTANTS, Build, (6, 150), |turn| mutants::build(&turn.sh, &shipped_dir(&turn.sh))).after([SHIPPED]),
         Job::new("the ledger's mutants", Computing, (6, 200), |turn| ledger_mutants::hunt(&turn.sh)),
         Job::new(SETTLER, Build, (4, 80), |turn| settler::build_tests(&turn.sh)),
+        Job::new(WALLET, Build, (1, 20), |turn| wallet::install(&turn.sh)).after([TOOLS]),
         timed("mutants", (5, 100), Box::new(|turn, _| run_quietly(&turn.sh, mutants::hunt(&turn.sh)))).after([MUTANTS]),
         timed("settler", (3, 120), Box::new(|turn, tutti| run_quietly(&turn.sh, settler::tests(&turn.sh, tutti))))
             .after([SETTLER]),
+        timed("wallet", (4, 100), Box::new(|turn, tutti| run_quietly(&turn.sh, wallet::tests(&turn.sh, tutti)?)))
+            .after([SETTLER, WALLET]),
         timed(
             "known issues",
             (5, 250),
