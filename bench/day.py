@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plays a day's load on this machine, and is its autoscaler: docs/operating/scaling.md.
+"""Plays a day's load on this machine, and is its autoscaler: bench/README.md.
 
 Every worker joins by token. The script reads `tutti_workers_wanted` each second, and starts or stops workers to match.
 Other flags go to `tutti up`. Choose --payments so that the scenario's workers are about what a full batch wants here.

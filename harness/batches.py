@@ -1,4 +1,4 @@
-"""Batches of payments, good and bad. The offsets are those of docs/building/payments.md, "The batch file"."""
+"""Batches of payments, good and bad. The offsets are those of docs/internals/batch-file.md, "The batch file"."""
 
 import itertools
 import queue

@@ -73,9 +73,9 @@ def objection(history, upload, outcome, last_proof):
 
 
 def slice_of(payment, key_set):
-    """The slice with a payment's slot. A plain slice follows each group of hash slices: docs/building/payments.md.
+    """The slice that has a payment's slot. A plain slice follows each group of hash slices.
 
-    With a cut tree, the documents give only the slices' order, so this is a pattern for any slice but the head.
+    See docs/internals/batch-file.md. With a cut tree, the documents give only the slices' order, so this is a pattern for any slice but the head.
     `promises.hash_slices_are_in_order` checks the rest.
     """
     if key_set.get("cut"):

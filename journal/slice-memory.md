@@ -187,3 +187,32 @@ conditions on a crowded Xeon. The second round had a quieter host.
 
 So the load then cost 1.00 to 1.01 times, where it had cost 1.06 to 1.11 here, and 1.26 on real machines. We did not find the rest of that
 1.26. For 14 slices of 2^19, one such round gave 4,093 ms against 4,350.
+
+## Each cache
+
+As of 0.2.0. [The manual](../docs/internals/quotient.md#memory) has the rule by which they give way.
+
+| Cache | Columns | For each | NTTs saved |
+|---|---|---|---|
+| parts that have yet to be committed to | 2 or 3 | task | about 25 |
+| coefficients, from one coset to the next | up to 8 | task | 2 or 4 a column |
+| `Qa`, `Qb`, `Qc`, `Qm`, `Qa5`, `Qb5`, `Sa`, `Sb`, `Sc` and `L_0` on their cosets | 28 | template | 35 for each run |
+| the same on the coset of `α` | 10 | template, in round 5 | 19 for each run |
+| all five parts, until `α` is known, and then their sum | 5, then 1 | run | 14, counting the formulas |
+| A and B on three cosets, from the high task to the low | 6 | run | 8 |
+| `P` on three cosets, likewise | 3 | run | 2.5 |
+| C and `z` on three cosets | 6 | run | none, but 8 are done earlier |
+| *shifted copies* of a key | 6 to 32 | key | about a tenth of each MSM |
+
+A cache that many runs read counts once for each run that is alive, so an idle circuit's caches give way to a busy one's. The room
+for what one task hands to the next counts once for each run that its thread will go through. A cache is filled by the first task that
+needs it, which would have had to work it out anyway. Where the fixed polynomials are cached, `M` takes one pass over each coset.
+Otherwise it takes several, which need less memory.
+
+Circuits that differ only in `Qk`, as rollups with different chain ids do, have one set of caches between them.
+
+Shifted copies are a key's points times some powers of two. They belong to the key, so circuits with the same keys share them. They take
+as long to make as a slice takes to prove. So a worker makes them only while it is idle, for its home slices, and in memory that is free
+beside a batch of each warm set with every other cache, and half as many stand-ins again. A key that comes late takes the room for five copies from the sums
+of other keys' points, which only the wires use. `tutti size` says how much memory holds them all,
+and a worker's debug log says how many each key gets.

@@ -1,7 +1,7 @@
 # A standby reports zeros or nothing for the cluster's figures, so the rules take each one's maximum over the coordinators.
 # An alert about one queue has its name in the label `queue`, by which it can be routed to that queue's owner.
 # `page` means that batches are late or refused now, or that one restart could stop the ledger; `ticket`, that trouble is near.
-# Each `runbook_url` is a path in Tutti's repository. docs/start/production.md says how to point them at your copy.
+# Each `runbook_url` is a path in Tutti's repository. docs/operating/monitoring.md says how to point them at your copy.
 groups:
   - name: tutti
     rules:

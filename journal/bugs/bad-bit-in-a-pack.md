@@ -14,7 +14,7 @@
 aside. It then reads the pack back, and writes it again if that differs.
 
 **What is left.** If every disk's copy of a pack goes bad later, its keys are gone, and taking them for new would give a batch a second id. So those uploads are refused
-until a restore, which loses what came after the backup. [docs/operating/ledger.md](../../docs/operating/ledger.md#a-damaged-copy) now says how to lose least.
+until a restore, which loses what came after the backup. [docs/operating/ledger.md](../../docs/operating/ledger.md#rarer-faults) now says how to lose least.
 
 **Test.** `a_bad_bit_in_one_loose_key_puts_no_other_in_the_wrong_pack` and `a_pack_that_is_damaged_on_its_way_to_the_store_is_saved_again`, in
 `crates/ledger/tests/pruning.rs`, and `a_bit_that_flips_in_a_decoded_pack_gets_no_new_checksum`, in `requests.rs`.

@@ -18,7 +18,7 @@ change before it, so it shows whether the two share a history. Neither pruning n
 - The restore is read afresh. By the coordinator's own mark, which may lag, a restore with a slow clock could have been halted though it had skipped every id.
 
 The halt cannot take back ids that were given out while every node that knew was away. Nothing can: such a ledger is just like one that never went further.
-So if you put all the machines back from snapshots, [restore the ledger](../../docs/operating/ledger.md#backup-and-restore) with the right `--last-id` before any client sends a batch.
+So if you put all the machines back from snapshots, [restore the ledger](../../docs/operating/ledger.md#restore) with the right `--last-id` before any client sends a batch.
 
 **Test.** `a_late_worker_halts_a_replicated_ledger_that_has_gone_back_and_grown_past_its_mark`, end to end. In `crates/ledger/tests/rollback.rs`, the three whose names
 end in `grown_past_them`, and the two that begin with `signed_last_ids_halt_no_ledger`.

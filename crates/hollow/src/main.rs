@@ -1,4 +1,4 @@
-//! A benchmark of the leader, on a fleet far larger than the machine that it runs on: docs/operating/benchmark.md.
+//! A benchmark of the leader, on a fleet far larger than the machine that it runs on: bench/README.md.
 //!
 //! The coordinators are the real ones, each in a process of its own (`cluster`). The workers are
 //! *hollow*: they have a real worker's links and agenda, but sleep in place of each task (`fleet`). No check is

@@ -33,7 +33,7 @@
       holds: "{{ not tutti_restore | default(false) | bool }}"
       advice: >-
         `tutti_restore` is gone. Run site.yml without it: coordinators with empty disks fill them from the archive.
-        If the archive is lost too, see "The ledger's disks are lost" in docs/operating/runbook.md.
+        If the archive is lost too, see "When disks are lost" in docs/operating/ledger.md.
     - about: settings
       holds: "{{ removed | length == 0 }}"
       advice: >-

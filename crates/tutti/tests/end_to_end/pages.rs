@@ -65,7 +65,7 @@ fn add_pages(folder: &str, pages: &mut Vec<String>) {
 fn follow(page: &str) -> Result<(), String> {
     let blocks = blocks(&std::fs::read_to_string(repository().join(page)).unwrap());
     if blocks.is_empty() {
-        assert!(page != "README.md" && preparation(page).is_empty(), "no block of {page} is run");
+        assert!(page != "docs/start/first-cluster.md" && preparation(page).is_empty(), "no block of {page} is run");
         return Ok(());
     }
     let dir = Folder::new();

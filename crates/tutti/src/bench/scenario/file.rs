@@ -64,7 +64,7 @@ pub struct Faults {
     pub length: NonZeroU32,
 }
 
-/// docs/operating/benchmark.md describes each.
+/// bench/README.md describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "kebab-case")]
 pub enum Fault {
