@@ -2,7 +2,7 @@
 
 Why Tutti is built as it is. Each page opens with a decision as it stands today, and goes on to the problem, the options with
 their numbers, what failed, and what we guessed wrong. [ARCHITECTURE.md](../ARCHITECTURE.md) says how the parts fit, and
-[bench/results/figures.md](../bench/results/figures.md) has the present figures.
+[bench/results/figures.md](../bench/results/figures.md) has the present figures. Each link in the list and the tables below is a decision that still stands.
 
 Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader* adds up. It was designed for *the real batch*:
 40,000 payments, in 2^30 rows, proven within 60 s on ordinary machines that fail. [The cut tree](cut-tree.md) has since made those payments take fewer rows.
@@ -71,6 +71,8 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [Small sets of keys stay warm beside the first](warm-sets.md) | their batches took a fifth more CPU | the first set has up to a third less room for shifted copies |
 | [Without IFMA, keys on BLS12-381 hold each coordinate as a pair](pairs.md) | a product of pairs takes fewer products of limbs | a second form of the field, with its own bounds |
 
+[The scheduler's rules in full](scheduler-rules.md) are on one page, with the module that holds each.
+
 | Scheduling | Because | The price |
 |---|---|---|
 | [Only a batch with another behind it saves cores, and a slow zone is dropped at once](tail.md) | in the simulator, 19 seeds of 20 then keep every wait within 10 s on 72 machines | no margin: the other takes 10.13 s |
@@ -135,21 +137,18 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [The code is read as an attacker and a newcomer would read it](reviews.md) | tests refuse only the cheats that we thought of | it is still not an audit |
 | [A gain is timed against an old commit, in turns](baseline.md) | shared hosts vary by nearly two times | old programs must be run again |
 | [The kernels are compiled as smaller functions, and CI's steps overlap](build-time.md) | a first build took about 50 minutes of CPU | it still takes about 40, against an aim of 25 |
+| [The manual has a budget of words, which a test holds](manual.md) | it had grown to 86,000 words, with a sentence for each bug | the finer rules are now beside the code and in the journal |
 | [CI's steps share one pool that counts cores](ci-pool.md) | stages waited for each other, and builds starved the tests with real timeouts | each step must declare its cores |
 
 ## The ledger that was replaced
 
-[One log](one-log/README.md) replaced etcd, its guard, and an archive beside them. These pages describe that design, as of `7d0ced82`: [the ledger](etcd-ledger/ledger.md), [the guard](etcd-ledger/guard.md),
-[the archive](etcd-ledger/archive.md), [its outages](etcd-ledger/archive-outages.md), [bodies](etcd-ledger/bodies.md), [failover](etcd-ledger/failover.md), [recovery](etcd-ledger/recovery.md) and [its limits](etcd-ledger/limits-of-recovery.md), [second copies](etcd-ledger/second-copies.md),
-[rollbacks](etcd-ledger/rollback.md), [damaged copies](etcd-ledger/damaged-copies.md), [promotion](etcd-ledger/promotion.md) and [the idle load](etcd-ledger/idle-load.md). What they taught: each new kind of copy multiplies the pairs that can disagree,
-and a recovery that merges two histories has no right answer.
+[One log](one-log/README.md) replaced etcd, its guard, and an archive beside them. [That design has a folder](etcd-ledger/README.md), whose first page says what it taught.
 
 ## Past runs
 
 - [Runs on whole fleets](fleet-runs.md), from version 0.1 on, with the targets that each missed. The hosts mattered as much as the code.
 - [Where the time goes](where-the-time-goes.md) on 72 machines with `rollup`: the cores are busy, and the long tail is a tenth of the wait.
 - [Sixteen rollups on separate machines](slot-run.md), with a proof due in every slot.
-- [What the fixes of recovery and of the archive cost in time](etcd-ledger/cost-of-the-fixes.md): about 6 ms for a replicated ledger's save.
 - [A model's attempt to forge against `rollup`, and to lose its state](rollup-checks.md). It found no forgery, and one bug in the state's file.
 - [Earlier checks of the promises](promise-checks.md). Cases that were aimed at one weakness found more bugs than runs with random faults did.
 - [Checks of resuming, and of the quick takeover](takeover-checks.md). Faults at the seal broke nothing, and narrow links showed two bugs.
@@ -183,7 +182,7 @@ its time. [The known issues](../docs/known-issues.md) are what is open today. Ea
 
 ## Reading a page
 
-[The glossary](../docs/concepts/glossary.md) has the project's words, and [baseline.md](baseline.md#old-versions) the old versions that
+[The glossary](../docs/concepts/glossary.md) and [the code's list](../docs/internals/words.md) have the project's words, and [baseline.md](baseline.md#old-versions) the old versions that
 figures are compared with. A few more words recur here.
 
 - An *aim* or *target* is a figure that we set ourselves before the work. Each page says whether it was met.
