@@ -6,7 +6,7 @@ use xshell::{Shell, cmd};
 use crate::pool::Job;
 use crate::schedule::Kind::Computing;
 use crate::steps::run_quietly;
-use crate::{dist, known_issues, ledger_mutants, mutants, pages, python, settler, test_lists, tidy, wallet};
+use crate::{dist, known_issues, ledger_mutants, links, mutants, pages, python, settler, test_lists, tidy, wallet};
 
 pub fn jobs() -> Vec<Job<'static>> {
     vec![
@@ -28,7 +28,8 @@ pub fn tidy(sh: &Shell) -> Result<()> {
     test_lists::check(sh)?;
     mutants::changed_source(&sh.current_dir())?;
     ledger_mutants::changed_source(&sh.current_dir())?;
-    pages::check(sh)
+    links::check(&sh.current_dir())?;
+    pages::check(&sh.current_dir())
 }
 
 fn clippy(sh: &Shell, args: &[&str]) -> Result<()> {

@@ -9,6 +9,7 @@ mod dist;
 mod image;
 mod known_issues;
 mod ledger_mutants;
+mod links;
 mod lints;
 mod mutants;
 mod needs;
@@ -65,7 +66,7 @@ usage: cargo xtask ci [--list] [--unfinished] [STEP...] [--skip STEP]...
        cargo xtask lint          `tidy`, rustfmt, clippy with and without the optional features, ruff, mypy, tsc and Biome
        cargo xtask tidy          check that modules do not import each other in a circle, that pages' commands are in sh blocks,
                                  that every file of tests runs, that the known issues name each expected failure,
-                                 and that the mutants still fit the source
+                                 that the pages keep to their budgets and have no broken link, and that the mutants still fit the source
        cargo xtask deny [CHECKS] cargo-deny's checks: advisories, bans, licenses and sources [default: all]
        cargo xtask dist          build the release archive, the Debian packages and the wallet's package, in target/dist
        cargo xtask image         build the container image, in target/dist
