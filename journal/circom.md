@@ -277,3 +277,57 @@ circom compiles a circuit's witness calculator to WebAssembly. [Workers or `pack
 time is bounded by wasmtime's fuel, so that a step is refused on every machine or on none. That costs about 20% (EdDSA: 39.5 and
 39.9 ms a step with it, 31.0 and 34.2 without, alternately on a busy host). Each step gets a fresh instance, so no result depends
 on which steps ran before it.
+
+## Rows and times of some circuits
+
+| Unmodified, from npm | Constraints | Rows | `.wtns` | Batch, with slices of 2^18 rows |
+|---|---|---|---|---|
+| MACI's `ProcessMessages(10,3,2,2)` | 1.46M | 1.00M | 46 MB | 63 KB |
+| zk-email's `EmailVerifier(640,768,…)` | 1.57M | 2.95M | 49 MB | 110 KB |
+| 128 signed tree updates, from circomlib | 5.67M | 2.94M | 182 MB | 221 KB |
+
+These counts are of `fdfa2bc`.
+At `aca5470`, a circuit of 36 million constraints, made of 23 tied copies of that zk-email, took 8 s on 32 machines of one Zen 5 core, and
+at most 9.2 s while machines failed.
+
+**With circom 1, compile with `-f`.** Its optimiser leaves long sums, which are free in R1CS and dear in Plonk. These are circom 0.5.46
+and circomlib 0.5.5:
+
+| Rows | With `-f` | Without |
+|---|---|---|
+| Poseidon of 2 inputs | 160 | 1,927 (12 times) |
+| a change to a sparse Merkle tree of 10 levels | 6,109 | 45,196 (7.4 times) |
+| an EdDSA-Poseidon check | 10,113 | 12,243 (1.2 times) |
+
+| A step of, with circomlib's templates | Constraints | Rows |
+|---|---|---|
+| Poseidon of 2 inputs | 518 | 165 |
+| an EdDSA-Poseidon check | 8,089 | 10,120 |
+| a change to a sparse Merkle tree of 10 levels | 12,874 | 6,093 |
+| SHA-256 of one block | 31,596 | 73,684 |
+
+For a circuit that is not made of steps, more workers shorten none of this. The wasm was timed on a busy host, before `c7ea23f`, and `pack` on Zen 5, at `aca5470`.
+The second column is scaled from the first, and was not run.
+
+| | Measured | For 2^28 rows |
+|---|---|---|
+| circom's wasm, on one core | 2 to 8 s for 2^21 rows | 4 to 17 minutes |
+| the `.wtns` file | 207 MB for a rollup of 4.6 million rows | 12 GB |
+| `tutti circom pack`, on 8 cores | 2.4 s for 68 million rows | 10 s |
+
+These figures are for [the example rollup](../examples/circom-rollup/README.md), whose step has 32,959 rows, on BN254. They are from
+`bench/circom/share.sh`, on one core of a Xeon with IFMA that other work kept at a load of 60 to 130 on 32 cores. Each range is over four to eight batches.
+63 steps are 2^21 rows, which is one machine's share of 2^30 rows on 512. No fleet of that size was run.
+
+| 63 steps | Run by `pack` | Solved by the worker, with `--skip-asserts` | Run by the worker's wasm |
+|---|---|---|---|
+| the client's CPU | 14 to 17 s | **0.02 s** | 0.02 s |
+| the batch | 185 KB | 127 KB | 127 KB |
+| the worker's CPU for the witness, beside 16 to 20 s for proving | 0.9 to 1.1 s | 1.6 to 2.0 s | 12.0 to 12.7 s |
+| from the batch to the receipt | 18 to 21 s | **18 to 21 s** | 31 to 32 s |
+
+For 2^30 rows, `pack` reads 146 MB of JSON and writes a batch of about 66 MB. That takes 2.3 to 4.7 s, with 4 s of CPU and 750 MB of memory. So expect **about 25 s from the
+inputs' file to the receipt** on 512 such cores with `--skip-asserts`, and 35 s by the wasm. `tutti size --circuit step.r1cs --steps N` has the wasm's time in its forecast. Given
+`--workers` and `--row-time`, it answers in about 5 s for any N.
+
+Real keys for that many steps take about 6.5 hours of CPU, spread over all cores. They fill 85 GB, and setup needs 20 GB in `TMPDIR`. These three figures are scaled from 63 steps.

@@ -11,7 +11,7 @@ use crate::{assert_same_witness_by, assert_says, compiler, number, setup};
 type Bn254 = ark_bn254::Fr;
 type Bls12_381 = ark_bls12_381::Fr;
 
-// docs/building/circom.md has these counts.
+// journal/circom.md has these counts.
 
 #[test]
 fn poseidon() {
