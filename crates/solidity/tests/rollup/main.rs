@@ -14,13 +14,13 @@
 //! | A signature is replayed | `a_batch_counts_once_…`; `real_proofs::after_lies_…`; the circuit's `a_signed_operation_needs_…` |
 //! | A recipient reverts or re-enters | `a_recipient_that_reverts_…` |
 //! | A reorg undoes a deposit | `proofs_in_flight_outlive_a_reorg_…`; `game` |
-//! | A reorg reassigns an index | `only_the_owner_uses_an_index_…`; `game` |
+//! | A reorg reassigns an index | `only_the_owner_uses_an_index_…`; `game`; "pays only an index that …", in `wallet/tests/guards.test.ts` |
 //! | The operator censors or vanishes | `a_request_that_waits_…` |
 //! | An escape counts twice | `an_escape_counts_once_…` |
 //! | A freeze strands deposits | `a_freeze_refunds_…` |
 //! | An upgrade outruns an exit | `an_exit_on_day_22_…`, `a_bar_counts_at_once_…` |
 //! | The data cannot rebuild the state | `real_proofs::after_lies_…`; `game` |
-//! | Keys can be guessed | the wallet's |
+//! | Keys can be guessed | "depends on every bit of the signature", in `wallet/tests/library.test.ts` |
 //! | The operator's key is stolen | `the_governor_replaces_a_stolen_key_…` |
 
 mod abi;

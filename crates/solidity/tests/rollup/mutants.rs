@@ -6,7 +6,7 @@ use std::panic::catch_unwind;
 use std::sync::LazyLock;
 
 use crate::evm::compile;
-use crate::game::play;
+use crate::game::{SEEDS, play};
 use crate::threats::*;
 use crate::world::PLANTED;
 
@@ -149,7 +149,7 @@ fn a_negative_test_catches_each_mutant() {
 fn the_game_catches_each_mutant_of_the_accounting() {
     for (number, Mutant { name, .. }) in all().take(OF_THE_ACCOUNTING.len()) {
         PLANTED.set(Some((&CODE, number)));
-        let failure = (0..100).find_map(|seed| Some((seed, catch_unwind(|| play(seed)).err()?)));
+        let failure = (0..SEEDS).find_map(|seed| Some((seed, catch_unwind(|| play(seed)).err()?)));
         let (seed, panic) = failure.unwrap_or_else(|| panic!("no game notices if the contract {name}"));
         let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
         let promise = message.and_then(|message| message.split_once("promise: ")?.1.lines().next());

@@ -22,7 +22,7 @@ use crate::world::*;
 /// Long blocks, so that games reach freezes.
 const BLOCK_SECONDS: u64 = DAY / 2;
 const FINALITY_BLOCKS: usize = 3;
-const SEEDS: u64 = 24;
+pub const SEEDS: u64 = 24;
 
 /// `ROLLUP_SEEDS` plays more games.
 #[test]
@@ -56,7 +56,7 @@ pub fn play(seed: u64) -> Vec<&'static str> {
         seen: Vec::new(),
     };
     let cheating = if game.is_honest { 0 } else { 4 };
-    let weights: [(fn(&mut Game), u32); 7] = [
+    let weights: [(Move, u32); 7] = [
         (Game::use_the_contract, 6),
         (Game::sign, 3),
         (Game::next_block, 3),
@@ -71,6 +71,8 @@ pub fn play(seed: u64) -> Vec<&'static str> {
     game.leave();
     game.seen
 }
+
+type Move = fn(&mut Game);
 
 struct Game {
     rng: ChaCha8Rng,
@@ -151,11 +153,7 @@ impl Game {
             4 => self.call(caller, nothing, requestExitCall { index }),
             5 => self.call(caller, nothing, claimCall { index, to: caller }),
             6 => self.call(caller, nothing, claimCall { index, to: second_address(caller) }),
-            7 => {
-                let mut call = escape_of(&self.now.world.state, index);
-                call.words += U256::from(self.rng.random_ratio(1, 4)) << (128 * (index % 2) + 32);
-                self.call(caller, nothing, call)
-            }
+            7 => self.escape(index),
             8 => {
                 let number = self.rng.random_range(0..=self.now.world.requests.len() as u64);
                 self.call(caller, nothing, refundCall { number })
@@ -163,6 +161,13 @@ impl Game {
             9 => self.call(GOVERNOR, nothing, allowCall { verifier, isAllowed: true }),
             _ => self.call(OPERATOR, nothing, changeVerifierCall { verifier }),
         };
+    }
+
+    /// Now and then it asks for a gwei too much.
+    fn escape(&mut self, index: u32) -> bool {
+        let mut call = escape_of(&self.now.rebuilt, index);
+        call.words += U256::from(self.rng.random_ratio(1, 4)) << (128 * (index % 2) + 32);
+        self.call(STRANGER, U256::ZERO, call)
     }
 
     fn tip(&self) -> &State<RollupRules> {
@@ -266,11 +271,14 @@ impl Game {
         }
         let (owners, rebuilt) = (self.now.owners.clone(), self.now.rebuilt.clone());
         for (index, &owner) in (0..).zip(&owners) {
+            self.escape(index);
             self.call(STRANGER, U256::ZERO, escape_of(&rebuilt, index));
             if !self.is_honest {
                 self.cheat();
             }
-            self.call(owner, U256::ZERO, claimCall { index, to: second_address(owner) });
+            for to in [owner, second_address(owner)] {
+                self.call(owner, U256::ZERO, claimCall { index, to });
+            }
         }
         let owned: u128 = (0..owners.len() as u32).map(|index| u128::from(rebuilt.funds(index).unwrap().balance)).sum();
         let unowned = (rebuilt.tally().total - owned) as u64;
