@@ -6,6 +6,7 @@ use xshell::{Shell, cmd};
 use crate::pool::Job;
 use crate::schedule::Kind::Computing;
 use crate::steps::run_quietly;
+use crate::tools::{self, SLITHER_PYTHON, Tool};
 use crate::{dist, known_issues, ledger_mutants, links, mutants, pages, python, settler, test_lists, tidy, wallet};
 
 pub fn jobs() -> Vec<Job<'static>> {
@@ -19,6 +20,7 @@ pub fn jobs() -> Vec<Job<'static>> {
         Job::new("rustfmt and clippy, on the settler", Computing, (3, 60), |turn| settler::lint(&apart(&turn.sh))),
         Job::new("tsc and Biome, on the wallet", Computing, (1, 20), |turn| wallet::lint(&turn.sh)),
         Job::new("ruff and mypy", Computing, (1, 40), |turn| python::check(&turn.sh)),
+        Job::new("Slither, on the contracts", Computing, (1, 60), |turn| slither(&turn.sh)),
     ]
 }
 
@@ -30,6 +32,11 @@ pub fn tidy(sh: &Shell) -> Result<()> {
     ledger_mutants::changed_source(&sh.current_dir())?;
     links::check(&sh.current_dir())?;
     pages::check(&sh.current_dir())
+}
+
+fn slither(sh: &Shell) -> Result<()> {
+    tools::install(sh, &[Tool::Slither, Tool::JavaScript])?;
+    run_quietly(sh, cmd!(sh, "{SLITHER_PYTHON} tests/analyse_contracts.py"))
 }
 
 fn clippy(sh: &Shell, args: &[&str]) -> Result<()> {
