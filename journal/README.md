@@ -47,6 +47,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [Payments keep only Poseidon's S-box inputs on wires, and signatures in slices of their own](payment-circuit.md) | 40,000 must fit in 2^30 rows | derived coefficients, and two templates to cache |
 | [A batch hashes the top of the accounts' tree twice, and a memory argument ties the payments to it](cut-tree.md) | a full batch then takes 1.7 times less work | more rules that nobody has audited, and notes in the batch |
 | [A second circuit, `rollup`, shares all but its rows with `payments`](rollup-circuit.md) | a payment then takes 6,600 rows, not 14,400 | new wallets, and constructions that nobody has audited |
+| [One contract holds a rollup's ether, and freezes if a request waits a week](rollup-contract.md) | users must get out with no operator and no prover | the tree's hash is fixed for good, and an escape needs an archive of blobs |
 | [A plain slice of `rollup` checks its signatures by one equation](signature-groups.md) | a signature then takes 3,070 rows, not 6,180 | an argument that no paper covers, and a hash for each slot of padding |
 | [A test reads from `rollup`'s rows what they determine](determined.md) | a missing link passes every honest batch | it sees only a small circuit, and not whether a value is right |
 | [A batch is proven at the smallest size that holds it](sizes.md) | a batch of one payment cost what a full one did | a verifying key for each size, and a router on chain |
