@@ -84,9 +84,12 @@ enum Command {
         circuit: Circuit,
         #[arg(long, default_value_t = 72, value_parser = clap::value_parser!(u32).range(12..))]
         workers: u32,
-        /// How many of the rollups there are, the largest first.
-        #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u8).range(1..=16))]
-        rollups: u8,
+        /// How many rollups there are, the largest first. Beyond sixteen, the fifteen smaller ones repeat.
+        #[arg(long, default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=1000))]
+        rollups: u16,
+        /// The payments in a full batch of the largest rollup.
+        #[arg(long, default_value_t = 49_152)]
+        payments: u32,
         /// The share of the payments that each rollup has.
         #[arg(long, default_value_t = 1.0)]
         load: f64,
@@ -231,6 +234,7 @@ fn main() -> ExitCode {
             circuit,
             workers,
             rollups,
+            payments,
             load,
             slowness,
             spot_share,
@@ -242,6 +246,7 @@ fn main() -> ExitCode {
         } => {
             let slots = Slots {
                 rollups: rollups.into(),
+                largest: f64::from(payments) / 49_152.0,
                 load,
                 slowness,
                 spot_share,

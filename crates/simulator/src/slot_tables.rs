@@ -21,7 +21,7 @@ pub fn print(load: Slots, faults: Faults, seeds: Range<u64>, slowest: usize, is_
     println!("Each figure is the mean of the seeds, and then the worst. Means are of the largest rollup at the peak.");
     let waits = figures(&runs, |(record, scenario)| {
         let worst = |queues: Range<usize>| queues.flat_map(|it| slots::waits(scenario, record, it)).fold(0.0, f64::max);
-        [worst(0..1), worst(1..16), mean(record, &|it| it.wait.as_secs_f64() - 12.0)]
+        [worst(0..1), worst(1..load.rollups), mean(record, &|it| it.wait.as_secs_f64() - 12.0)]
     });
     println!("Seconds from the seal: the largest's worst | the others' | mean: {waits}");
     let rounds = figures(&runs, |(record, _)| {
@@ -40,6 +40,12 @@ pub fn print(load: Slots, faults: Faults, seeds: Range<u64>, slowest: usize, is_
         [record.refusals.into(), record.terms.into(), keys.into(), bytes as f64 / 1e3]
     });
     println!("Refusals | terms | keys fetched | most KB from a worker: {counts}");
+    let leader = figures(&runs, |(record, _)| {
+        let slots = f64::from(peak.end);
+        let [ran, charged] = [record.scheduler_time, record.leader_busy].map(|time| time.as_secs_f64() / slots);
+        [ran, charged, record.events as f64 / slots / 1e3, record.summary.wanted.into()]
+    });
+    println!("In a slot: the scheduler's own seconds | those charged | thousands of events; workers wanted: {leader}");
     if slowest > 0 {
         println!("The slowest: seed | batch | queue | sealed at | wait | rounds | core-seconds | stand-ins");
         runs.iter().for_each(|(record, scenario)| list_slowest(record, scenario, slowest));

@@ -26,6 +26,8 @@ const BATCH_CORE_SECONDS: f64 = 6200.0;
 const BATCH_BYTES: f64 = 39e6;
 /// The leader's link has 5 Gbit/s. Each body leaves it four times: to the workers, the archive and two mirrors.
 const LEADER_BYTES_PER_SECOND: f64 = 5.0 * GIGABIT / 4.0;
+/// The leader of a larger load has a wider link, of at most 10 Gbit/s.
+const LEADER_LINKS_MAX: f64 = 2.0;
 /// The leader's zone is slow for this long, and is then cut off for a minute.
 const SLOW_FOR: Duration = Duration::from_secs(30);
 const MINUTE: Duration = Duration::from_secs(60);
@@ -67,8 +69,10 @@ pub struct Slots {
     pub circuit: Circuit,
     /// The machines, of eight cores each.
     pub workers: u32,
-    /// How many of the sixteen rollups there are, the largest first.
+    /// How many rollups there are, the largest first. Beyond sixteen, the fifteen smaller ones repeat.
     pub rollups: usize,
+    /// How many times the scenario's payments the largest rollup has.
+    pub largest: f64,
     /// The share of the scenario's payments that each rollup has. A small fleet with its share of them is cheaper to simulate.
     pub load: f64,
     /// How many times as long as the real fleet's the cores take.
@@ -149,12 +153,18 @@ impl Slots {
             circuit,
             workers,
             rollups: 16,
+            largest: 1.0,
             load: 1.0,
             slowness: 1.0,
             spot_share: 0.5,
             before_peak: 2,
             tuning: Tuning::default(),
         }
+    }
+
+    /// A provider's fleet: 400,000 payments in each slot beside 120 smaller rollups, on 1,000 machines.
+    pub fn provider(circuit: Circuit) -> Slots {
+        Slots { rollups: 121, largest: 400_000.0 / 49_152.0, ..Slots::new(circuit, 1000) }
     }
 
     /// The largest rollup's batches come first, so each one's place is its slot.
@@ -210,23 +220,27 @@ impl Slots {
 
     /// The largest rollup and three small ones have a batch in each slot, and twelve smaller ones in every fifth.
     fn calm(&self, rng: &mut ChaCha8Rng, seed: u64, peak: Range<u32>) -> Scenario {
-        let shapes = self.circuit.shapes().map(|shape| shape.times(self.load));
+        let mut shapes = self.circuit.shapes().map(|shape| shape.times(self.load));
+        shapes[0] = shapes[0].times(self.largest);
         let fleet = Fleet { machines: self.machines(shapes[0]), tuning: self.tuning, ..Fleet::of(self.workers) };
         let mut scenario = fleet.scenario(seed, 0);
         scenario.network.delay = Duration::from_micros(700);
-        scenario.network.bytes_per_second = LEADER_BYTES_PER_SECOND * self.load;
+        scenario.network.bytes_per_second = LEADER_BYTES_PER_SECOND * self.load * self.largest.min(LEADER_LINKS_MAX);
         scenario.network.archive_round_trip_max = Duration::from_millis(60);
         // A real leader's scheduler took twice what it took with hollow workers.
         let costs = LeaderCosts::measured((2.0 / self.load).round() as u32);
         scenario.leader_costs = Some(LeaderCosts { round: Duration::from_millis(6), ..costs });
         scenario.keys = (0..).zip(shapes).map(|(srs, shape)| shape.keys(srs)).collect();
         (scenario.queues, scenario.batches) = (Vec::new(), Vec::new());
+        let repeats = self.rollups.div_ceil(15) as f64;
         for queue in 0..self.rollups {
-            let (keys, slots) = [(0, 1), (1, 1), (1, 1), (1, 1)].get(queue).copied().unwrap_or((2, 5));
+            let (repeat, place) = if queue == 0 { (0, 0) } else { ((queue - 1) / 15, (queue - 1) % 15 + 1) };
+            let (keys, slots) = [(0, 1), (1, 1), (1, 1), (1, 1)].get(place).copied().unwrap_or((2, 5));
             let settings = QueueSettings { cadence_s: Some(12 * slots), deadline_s: Some(10), ..Default::default() };
             scenario.queues.push(Queue { keys, settings, added_after: None });
             // The twelve take turns to seal, so each one's first batch fills for less than its cadence.
-            let mut time = if queue < 4 { SLOT } else { Duration::from_secs(5) * (queue as u32 - 3) };
+            let turn = || Duration::from_secs(5).mul_f64(place as f64 - 3.0 - repeat as f64 / repeats);
+            let mut time = if place < 4 { SLOT } else { turn() };
             let (mut delay, mut sealed_at) = (Duration::ZERO, time);
             while sealed_at <= SLOT * peak.end {
                 let usual = pick(rng, &[0.05, 0.5, 0.5]) * rng.random_range(0.3..1.7);
