@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use tutti_protocol::{KeySetId, NamedKeys, SrsId, TaskSet, TaskTable};
 
-use crate::Action;
 use crate::costs::Costs;
 use crate::event::Outbox;
 use crate::placement::Placement;
 use crate::queue::Queues;
+use crate::{Action, Config};
 
 /// What the scheduler must know of a set of keys to prove with it. The coordinator learns it by opening the set.
 #[derive(Clone, Debug)]
@@ -83,7 +83,7 @@ pub(crate) struct KeySets {
 
 impl KeySets {
     /// Takes up the sets that the queues have in service, and drops the others.
-    pub fn follow(&mut self, queues: &Queues, workers: usize, out: &mut Outbox) {
+    pub fn follow(&mut self, queues: &Queues, workers: usize, config: &Config, out: &mut Outbox) {
         let mut records = Vec::new();
         for queue in queues.iter() {
             let sets = &queue.record.sets;
@@ -114,7 +114,9 @@ impl KeySets {
         self.placements.retain(|srs, _| in_use.contains(srs));
         for srs in in_use {
             let sets = self.list.iter().filter(|set| set.keys.srs == srs).map(|set| (set.keys.id(), set.slices));
-            self.placements.entry(srs).or_insert_with(|| Placement::new(srs, workers)).follow_sets(sets);
+            let placement = self.placements.entry(srs).or_insert_with(|| Placement::new(srs, workers));
+            placement.follow_sets(sets);
+            placement.share_among(queues.iter().filter(|queue| queue.current_srs() == srs).count(), config);
         }
         self.tell_placements_the_costs();
     }

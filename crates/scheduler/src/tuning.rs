@@ -52,6 +52,8 @@ pub struct Tuning {
     /// How many workers hold each key. More copies give a late slice more places to go, and take more disk.
     /// With `None`, [`Config::key_copies`](crate::Config::key_copies) picks the number by the fleet.
     pub key_copies: Option<usize>,
+    /// The most lanes for one SRS. Queues that share keys have homes of their own, unless they share a lane too.
+    pub lanes_max: usize,
     /// A worker that has been away for less than this is expected back, unless others have taken its place, so its
     /// keys are not all copied elsewhere. A worker that has fetched none of its keys for this long is assumed to be
     /// unable to.
@@ -117,6 +119,7 @@ impl Default for Tuning {
             unused_pace_decay: 0.05,
 
             key_copies: None,
+            lanes_max: 64,
             absence_max: Duration::from_secs(120),
             home_gain_min: 1.15,
 

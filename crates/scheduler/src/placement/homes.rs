@@ -6,6 +6,8 @@
 //!
 //! A small batch has only the first slices, so every size must be even too. The slices that a size adds to the one before
 //! are its *band*. Bands are placed from the lowest, each on top of the load of those below, which it never moves.
+//!
+//! Each lane is placed in turn. It must be even by itself, for a batch that is alone, so the lanes before it count only in part.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -14,8 +16,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tutti_protocol::SliceId;
 
 use super::Placement;
+use super::lanes::Lane;
 use crate::Tuning;
 use crate::workers::{WorkerId, Workers};
+
+/// What a slice in an earlier lane counts for, against one in the lane that is being placed.
+const EARLIER_LANE_WEIGHT: f32 = 0.3;
 
 /// Where a slice belongs: where it started before a worker's absence moved it, or a newcomer that was promised it.
 #[derive(Clone, Copy, Debug)]
@@ -29,24 +35,31 @@ pub(super) struct DueHome {
 impl Placement {
     /// Finds a home for each slice that has none. With `may_even_out`, also moves slices off overloaded workers.
     pub fn choose_homes(&mut self, workers: &Workers, may_even_out: bool, tuning: &Tuning) {
-        for slice in 0..self.homes.len() {
-            if let Some(home) = self.homes[slice].filter(|&home| !self.is_staying(home, workers)) {
-                self.homes[slice] = None;
-                self.due_homes[slice].get_or_insert(DueHome { home, awaited: home, is_promised: false });
+        let staying = Vec::from_iter(workers.ids().map(|id| self.is_staying(id, workers)));
+        let (bands, mut lanes) = (self.bands(), std::mem::take(&mut self.lanes));
+        let mut earlier = vec![0.0; self.disks.len()];
+        for lane in &mut lanes {
+            for (home, due) in lane.homes.iter_mut().zip(&mut lane.due_homes) {
+                if let Some(home) = home.take_if(|home| !staying[home.index()]) {
+                    due.get_or_insert(DueHome { home, awaited: home, is_promised: false });
+                }
+            }
+            let (slices, costs) = (vec![Vec::new(); self.disks.len()], vec![0.0; self.disks.len()]);
+            let mut loads =
+                Loads { placement: self, lane, workers, band: 0..0, slices, costs, earlier: &earlier, staying: &staying };
+            for band in &bands {
+                loads.add_band(band.clone());
+                loads.assign_missing_homes();
+                loads.move_to_due_homes();
+                if may_even_out {
+                    loads.even_out(tuning.home_gain_min);
+                }
+            }
+            for (home, cost) in lane.homes.iter().zip(&self.costs) {
+                home.iter().for_each(|home| earlier[home.index()] += cost * EARLIER_LANE_WEIGHT);
             }
         }
-        let staying = workers.ids().map(|id| self.is_staying(id, workers)).collect();
-        let bands = self.bands();
-        let (slices, costs) = (vec![Vec::new(); self.disks.len()], vec![0.0; self.disks.len()]);
-        let mut loads = Loads { placement: self, workers, band: 0..0, slices, costs, staying };
-        for band in bands {
-            loads.add_band(band);
-            loads.assign_missing_homes();
-            loads.move_to_due_homes();
-            if may_even_out {
-                loads.even_out(tuning.home_gain_min);
-            }
-        }
+        self.lanes = lanes;
     }
 
     pub(super) fn bands(&self) -> Vec<Range<SliceId>> {
@@ -60,7 +73,8 @@ impl Placement {
 }
 
 struct Loads<'a> {
-    placement: &'a mut Placement,
+    placement: &'a Placement,
+    lane: &'a mut Lane,
     workers: &'a Workers,
     /// The slices that may move.
     band: Range<SliceId>,
@@ -68,15 +82,17 @@ struct Loads<'a> {
     slices: Vec<Vec<SliceId>>,
     /// By worker: the cost of those.
     costs: Vec<f32>,
+    /// By worker: what its slices in the earlier lanes count for.
+    earlier: &'a [f32],
     /// By worker: whether it can be counted on.
-    staying: Vec<bool>,
+    staying: &'a [bool],
 }
 
 impl Loads<'_> {
     fn add_band(&mut self, band: Range<SliceId>) {
         self.band = band;
         for slice in self.band.clone() {
-            if let Some(home) = self.placement.homes[slice as usize] {
+            if let Some(home) = self.lane.homes[slice as usize] {
                 self.slices[home.index()].push(slice);
                 self.costs[home.index()] += self.placement.cost_of(&[slice]);
             }
@@ -85,7 +101,7 @@ impl Loads<'_> {
 
     fn assign_missing_homes(&mut self) {
         for slice in self.band.clone() {
-            if self.placement.homes[slice as usize].is_none()
+            if self.lane.homes[slice as usize].is_none()
                 && let Some(home) = self.soonest_done(self.staying_holders(slice), |_| slice)
             {
                 self.set_home(slice, home);
@@ -96,11 +112,11 @@ impl Loads<'_> {
     /// When a worker is back, every move that its absence caused is undone. So a restart leaves the cluster as it was.
     fn move_to_due_homes(&mut self) {
         for slice in self.band.clone() {
-            if let Some(DueHome { home, awaited, .. }) = self.placement.due_homes[slice as usize]
+            if let Some(DueHome { home, awaited, .. }) = self.lane.due_homes[slice as usize]
                 && self.is_staying(awaited)
                 && self.staying_holders(slice).any(|holder| holder == home)
             {
-                self.placement.due_homes[slice as usize] = None;
+                self.lane.due_homes[slice as usize] = None;
                 self.set_home(slice, home);
             }
         }
@@ -139,11 +155,11 @@ impl Loads<'_> {
             }
             let last = self.soonest_done(reached.iter().copied(), |taker| takes[&taker].0);
             if let Some(mut taker) = last.filter(|&taker| self.time_with(taker, takes[&taker].0) < time_max) {
-                let mut due = self.slices[start.index()].iter().filter_map(|&it| self.placement.due_homes[it as usize]);
+                let mut due = self.slices[start.index()].iter().filter_map(|&it| self.lane.due_homes[it as usize]);
                 let cause = due.find(|due| !due.is_promised);
                 while let Some(&(slice, giver)) = takes.get(&taker) {
                     if let Some(DueHome { awaited, .. }) = cause {
-                        self.placement.due_homes[slice as usize].get_or_insert(DueHome {
+                        self.lane.due_homes[slice as usize].get_or_insert(DueHome {
                             home: giver,
                             awaited,
                             is_promised: false,
@@ -182,7 +198,7 @@ impl Loads<'_> {
         let srs = self.placement.srs;
         let runs_max = self.workers[id].runs_max_for(srs) as usize;
         let rebuilt = if slices > runs_max { slices + 1 - runs_max } else { 0 };
-        (cost + rebuilt as f32) * self.workers.pace(id, srs).usual / self.workers[id].cores as f32
+        (self.earlier[id.index()] + cost + rebuilt as f32) * self.workers.pace(id, srs).usual / self.workers[id].cores as f32
     }
 
     /// The worker that would end first if each were given the slice that is `offered` to it.
@@ -203,7 +219,7 @@ impl Loads<'_> {
     }
 
     fn set_home(&mut self, slice: SliceId, home: WorkerId) {
-        if let Some(earlier) = self.placement.homes[slice as usize].replace(home) {
+        if let Some(earlier) = self.lane.homes[slice as usize].replace(home) {
             self.slices[earlier.index()].retain(|&other| other != slice);
             self.costs[earlier.index()] = self.placement.cost_of(&self.slices[earlier.index()]);
         }

@@ -6,6 +6,7 @@
 
 mod absence;
 mod homes;
+mod lanes;
 mod newcomers;
 mod replication;
 mod room;
@@ -21,7 +22,7 @@ use std::time::Duration;
 use tutti_protocol::{HeldKeys, KeySetId, Order, SliceId, SrsId};
 
 use self::absence::Presumed;
-use self::homes::DueHome;
+use self::lanes::Lane;
 use self::sets::SharingSet;
 use self::zones::Confined;
 use crate::Config;
@@ -42,10 +43,8 @@ pub(crate) struct Placement {
     pub smaller_sizes: Vec<u32>,
     /// The keys from this slice on give way to earlier ones, even if they have no other copy.
     expendable_from: Option<SliceId>,
-    /// By slice: the holder that is given it when a batch starts.
-    pub homes: Vec<Option<WorkerId>>,
-    /// By slice: the home that it goes to once some worker has returned, or has fetched the key.
-    due_homes: Vec<Option<DueHome>>,
+    /// There is at least one.
+    lanes: Vec<Lane>,
     /// `None` until the leader first hands out keys.
     presumed: Option<Presumed>,
     /// While the fleet lacks a copy's worth of its workers: until when the others do not make up for them.
@@ -84,7 +83,7 @@ impl Placement {
     /// A placement of no slices yet, for a leader that has met this many workers.
     pub fn new(srs: SrsId, workers: usize) -> Placement {
         let disks = std::iter::repeat_with(Disk::default).take(workers).collect();
-        Placement { srs, disks, has_changed: true, ..Placement::default() }
+        Placement { srs, disks, lanes: vec![Lane::default()], has_changed: true, ..Placement::default() }
     }
 
     /// Places this many slices from now on. Circuits of one shape may differ in how many are active, and a worker can
@@ -96,8 +95,10 @@ impl Placement {
         self.has_changed = true;
         self.holders.resize(slices as usize, Vec::new());
         self.costs.resize(slices as usize, 1.0);
-        self.homes.resize(slices as usize, None);
-        self.due_homes.resize(slices as usize, None);
+        for lane in &mut self.lanes {
+            lane.homes.resize(slices as usize, None);
+            lane.due_homes.resize(slices as usize, None);
+        }
         for disk in &mut self.disks {
             disk.held.retain(|&slice| slice < slices);
             disk.to_fetch.retain(|&slice| slice < slices);
@@ -115,15 +116,6 @@ impl Placement {
 
     pub fn slices(&self) -> u32 {
         self.holders.len() as u32
-    }
-
-    /// By worker: the slices that start on it.
-    pub fn home_slices(&self) -> Vec<Vec<SliceId>> {
-        let mut by_worker = vec![Vec::new(); self.disks.len()];
-        for (slice, home) in (0..).zip(&self.homes) {
-            home.iter().for_each(|home| by_worker[home.index()].push(slice));
-        }
-        by_worker
     }
 
     pub fn held_by(&self, worker: WorkerId) -> &BTreeSet<SliceId> {
@@ -147,7 +139,7 @@ impl Placement {
             self.remove_key(worker, slice);
         }
         self.disks[worker.index()] = Disk::default();
-        for due in &mut self.due_homes {
+        for due in self.lanes.iter_mut().flat_map(|lane| &mut lane.due_homes) {
             due.take_if(|due| due.home == worker || due.awaited == worker);
         }
     }
@@ -159,11 +151,7 @@ impl Placement {
             self.on_key_lost(worker, slice);
         }
         held.into_iter().for_each(|slice| self.on_key_held(worker, slice));
-        for &slice in &inventory.home_slices {
-            if self.held_by(worker).contains(&slice) {
-                self.homes[slice as usize].get_or_insert(worker);
-            }
-        }
+        self.adopt_homes(worker, &inventory.home_slices);
         self.disks[worker.index()].told = None;
         self.has_changed = true;
     }
@@ -210,7 +198,7 @@ impl Placement {
         let was_held = self.disks[worker.index()].held.remove(&slice);
         if was_held {
             self.holders[slice as usize].retain(|&holder| holder != worker);
-            self.homes[slice as usize].take_if(|home| *home == worker);
+            self.lanes.iter_mut().for_each(|lane| _ = lane.homes[slice as usize].take_if(|home| *home == worker));
             self.has_changed = true;
         }
         was_held

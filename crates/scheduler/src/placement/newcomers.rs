@@ -1,6 +1,7 @@
 //! A worker with an empty disk is promised its home slices at once, and fetches their keys before any other.
 //!
 //! Each is taken from the worker that would end last, so each key that arrives moves one slice, and no other slice moves.
+//! Only the first lane promises homes. The others give theirs as the worker's further keys come.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -36,7 +37,7 @@ impl Placement {
             while let Some((giver_time, giver)) = givers.pop() {
                 let Some(slice) = offers[giver.index()].pop() else { continue };
                 let Some(Reverse((_, taker))) = takers.pop().filter(|taker| taker.0.0 < giver_time) else { break };
-                self.due_homes[slice as usize] = Some(DueHome { home: taker, awaited: taker, is_promised: true });
+                self.lanes[0].due_homes[slice as usize] = Some(DueHome { home: taker, awaited: taker, is_promised: true });
                 self.disks[taker.index()].to_fetch.push(slice);
                 counts[giver.index()] -= 1;
                 counts[taker.index()] += 1;
@@ -52,7 +53,7 @@ impl Placement {
         let is_held = |holders: &Vec<WorkerId>| holders.iter().any(|&holder| self.is_staying(holder, workers));
         let is_held = Vec::from_iter(self.holders.iter().map(is_held));
         for (id, disk) in workers.ids().zip(&mut self.disks) {
-            let is_due = |&slice: &SliceId| self.due_homes[slice as usize].is_some_and(|due| due.home == id);
+            let is_due = |&slice: &SliceId| self.lanes[0].due_homes[slice as usize].is_some_and(|due| due.home == id);
             disk.urgent.extend(disk.to_fetch.iter().copied().filter(is_due));
             disk.to_fetch.sort_by_cached_key(|slice| (!disk.urgent.contains(slice), is_held[*slice as usize]));
         }
@@ -60,7 +61,7 @@ impl Placement {
 
     /// By slice: where it will start once the `staying` workers have their urgent keys.
     fn likely_homes(&self, staying: &[WorkerId], workers: &Workers) -> Vec<Option<WorkerId>> {
-        let mut homes = Vec::from_iter(self.homes.iter().map(|home| home.filter(|&id| self.is_staying(id, workers))));
+        let mut homes = Vec::from_iter(self.homes(0).iter().map(|home| home.filter(|&id| self.is_staying(id, workers))));
         for &id in staying {
             self.disks[id.index()].urgent.iter().for_each(|&slice| homes[slice as usize] = Some(id));
         }

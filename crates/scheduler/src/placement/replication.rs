@@ -100,7 +100,7 @@ impl<'a> Replicator<'a> {
     ) -> Replicator<'a> {
         let planned_holders = vec![Vec::new(); placement.slices() as usize];
         let expected_back = placement.expected_back(workers, config, now);
-        let copies = config.key_copies(placement.slices());
+        let copies = placement.copies(config);
         let copies_for_now = placement.copies_for_now(copies, workers, config, now).max(LIVE_COPIES_MIN.min(copies));
         let is_expected = |id| placement.is_staying(id, workers) || expected_back.contains(&id);
         let expected = Vec::from_iter(workers.ids().filter(|&id| is_expected(id)));
@@ -342,7 +342,7 @@ impl<'a> Replicator<'a> {
         for id in self.workers.ids() {
             let disk = &self.placement.disks[id.index()];
             let is_past_limit = disk.len() > self.placement.keys_max(id, self.workers, self.config);
-            let away_from_home = disk.held.iter().filter(|&&slice| self.placement.homes[slice as usize] != Some(id));
+            let away_from_home = disk.held.iter().filter(|&&slice| !self.placement.is_home(id, slice));
             if is_past_limit
                 && self.is_staying(id)
                 && let Some(slice) = self.most_copied(id, away_from_home)

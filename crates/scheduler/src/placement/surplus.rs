@@ -26,7 +26,7 @@ impl Placement {
     ) {
         let staying = Vec::from_iter(workers.ids().filter(|&id| self.is_staying(id, workers)));
         let cores: u32 = staying.iter().map(|&id| workers[id].cores).sum();
-        let copies_wanted = config.key_copies(self.slices());
+        let copies_wanted = self.copies(config);
         let zones = Zones::new(workers, |id| self.is_staying(id, workers), copies_wanted);
         let share_per_core = (copies_wanted * self.holders.len()) as f32 / cores as f32;
         // The workers take turns, so that the first does not use up the spare copies of all the keys that others hold.
@@ -49,7 +49,7 @@ impl Placement {
                 let is_spare = others.len() >= copies_wanted && keeps_hosts && need != Need::Lacking;
                 is_spare.then_some((need, others.len(), slice))
             };
-            let is_idle = |&slice: &SliceId| self.homes[slice as usize] != Some(id) && !is_in_use(id, slice);
+            let is_idle = |&slice: &SliceId| !self.is_home(id, slice) && !is_in_use(id, slice);
             if let Some((.., slice)) =
                 self.held_by(id).iter().copied().filter(is_idle).filter_map(copies_elsewhere).max()
             {

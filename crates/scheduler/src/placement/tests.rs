@@ -40,7 +40,7 @@ fn restarts_in_any_order_leave_every_slice_where_it_was() {
     for seed in 0..500 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let (mut placement, mut workers) = cluster(rng);
-        let before = placement.homes.to_vec();
+        let before = placement.homes(0).to_vec();
         // Each of six workers comes up twice: it goes away, and it returns.
         let mut turns: Vec<_> = (0..6).chain(0..6).map(WorkerId).collect();
         turns.shuffle(rng);
@@ -52,7 +52,7 @@ fn restarts_in_any_order_leave_every_slice_where_it_was() {
             }
             placement.choose_homes(&workers, true, &Tuning::default());
         }
-        assert_eq!(placement.homes, before, "seed {seed}");
+        assert_eq!(placement.homes(0), before, "seed {seed}");
     }
 }
 
@@ -72,7 +72,7 @@ fn slices_of_unlike_cost_are_spread_by_cost_and_so_is_every_prefix_of_them() {
     placement.choose_homes(&workers, true, &Tuning::default());
 
     let mut loads = [0.0f32; 4];
-    for (home, cost) in placement.homes.iter().zip(costs) {
+    for (home, cost) in placement.homes(0).iter().zip(costs) {
         loads[home.unwrap().index()] += cost;
         assert!(loads.iter().all(|most| loads.iter().all(|least| most - least <= 1.0)), "{loads:?}");
     }

@@ -13,7 +13,7 @@ mod queues;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_protocol::{JobId, KeySetId, SliceId};
+use tutti_protocol::{JobId, KeySetId, SliceId, SrsId};
 use tutti_records::{BatchId, KeySetIndex, QueueName, QueueRecord, Tips};
 
 use self::batch::{Batch, Saved, Stage};
@@ -40,6 +40,8 @@ pub(crate) struct Queue {
     /// The time of all the tasks that workers have reported for this queue's ended batches, under this leader.
     pub core_time: Duration,
     pub history: History,
+    /// How many older queues have current keys of the same SRS.
+    pub place_among_sharers: usize,
     /// The saved batches in id order, then the other sealed ones, and then the open ones.
     batches: Vec<Batch>,
     /// The last id that the ledger has given out. After a restore, no batch need have it.
@@ -58,6 +60,7 @@ impl Queue {
             deadlines_missed: 0,
             core_time: Duration::ZERO,
             history: History::default(),
+            place_among_sharers: 0,
             batches: Vec::new(),
             last_given: 0,
             tips: Tips::new(),
@@ -76,6 +79,10 @@ impl Queue {
     /// The keys that a new batch is saved under, if it fits them.
     pub fn current_set(&self) -> KeySetId {
         self.set_id(self.record.sets.current)
+    }
+
+    pub fn current_srs(&self) -> SrsId {
+        SrsId(self.record.sets[self.record.sets.current].srs)
     }
 
     /// How many batches are sealed and have no published outcome.

@@ -1,5 +1,6 @@
 //! All the queues that the fleet serves, and the one order in which workers serve their batches.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tutti_protocol::{JobId, KeySetId};
@@ -102,6 +103,11 @@ impl Queues {
                 self.forgotten_saves.extend(forgotten.into_iter().map(|job| (name.clone(), job)));
                 self.list.retain(|queue| !queue.record.is_removed);
                 self.list.sort_by_key(|queue| queue.record.rank);
+                let mut sharers = BTreeMap::new();
+                for queue in &mut self.list {
+                    let count = sharers.entry(queue.current_srs()).or_default();
+                    queue.place_among_sharers = std::mem::replace(count, *count + 1);
+                }
             }
             Change::Saved { queue, id, batch } => {
                 self.on_save_ended(JobId(batch.job));

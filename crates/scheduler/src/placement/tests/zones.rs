@@ -189,12 +189,12 @@ fn a_new_leader_delays_no_copy_that_is_needed() {
 #[test]
 fn a_newcomers_first_keys_are_its_share_of_the_homes_and_no_other_slice_moves() {
     let mut fleet = Fleet::settled(&[("a", 8), ("b", 8), ("c", 7)]);
-    let (before, newcomer) = (fleet.placement.homes.clone(), fleet.add("c", 8, Vec::new()));
+    let (before, newcomer) = (fleet.placement.homes(0).to_vec(), fleet.add("c", 8, Vec::new()));
     fleet.plan();
     let first = BTreeSet::from_iter(fleet.placement.disks[newcomer.index()].to_fetch[..10].iter().copied());
     first.iter().for_each(|&slice| fleet.placement.on_key_held(newcomer, slice));
     fleet.placement.choose_homes(&fleet.workers, true, &fleet.config.tuning);
-    let moved = (0..SLICES).filter(|&slice| fleet.placement.homes[slice as usize] != before[slice as usize]);
+    let moved = (0..SLICES).filter(|&slice| fleet.placement.homes(0)[slice as usize] != before[slice as usize]);
     assert_eq!(BTreeSet::from_iter(moved), first);
     assert_eq!(fleet.placement.home_slices()[newcomer.index()].len(), 10);
 }
