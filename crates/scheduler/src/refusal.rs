@@ -31,6 +31,8 @@ pub enum Shortage {
     Workers { alive: u32, needed: u32 },
     #[error("{alive} workers are alive and {needed} are needed: the leader is new, and others are still connecting")]
     Connecting { alive: u32, needed: u32 },
+    #[error("none of the {alive} live workers can open the queue's keys: {reason}")]
+    Unable { alive: u32, reason: String },
     #[error("no live worker holds the keys of {slices} slices yet: they are being fetched")]
     Keys { slices: u32 },
     #[error("no live worker holds the keys of {slices} slices, and they lack the room for them: start more workers")]

@@ -72,7 +72,7 @@ impl Placement {
     }
 
     /// How many workers should hold each key.
-    pub(super) fn copies(&self, config: &Config) -> usize {
+    pub fn copies(&self, config: &Config) -> usize {
         let usual = config.key_copies(self.slices());
         let for_fleet = KEYS_EACH_MAX * config.workers_expected as usize / self.holders.len().max(1);
         config.tuning.key_copies.unwrap_or(usual.max(for_fleet.min(COPIES_PER_LANE * self.lanes.len())))

@@ -10,16 +10,9 @@ impl Placement {
         config.keys_per_core_max(self.slices()) * workers[id].cores as usize
     }
 
-    /// Whether the staying workers `among` these can hold the keys of this many slices between them.
-    pub fn has_room_for(
-        &self,
-        slices: u32,
-        among: impl Iterator<Item = WorkerId>,
-        workers: &Workers,
-        config: &Config,
-    ) -> bool {
-        let staying = among.filter(|&id| self.is_staying(id, workers));
-        staying.map(|id| self.keys_max(id, workers, config)).sum::<usize>() >= slices as usize
+    /// How many keys the staying workers `among` these can hold between them.
+    pub fn room_among(&self, among: impl Iterator<Item = WorkerId>, workers: &Workers, config: &Config) -> usize {
+        among.filter(|&id| self.is_staying(id, workers)).map(|id| self.keys_max(id, workers, config)).sum()
     }
 
     /// Decides which keys may lose their last copy. Batches may have any of the `sizes`, and those of the `sealed` sizes
@@ -33,7 +26,7 @@ impl Placement {
     ) {
         let served = self.holders.iter().take_while(|holders| holders.iter().any(|&id| workers[id].is_alive())).count();
         let provable = sealed.filter(|&size| size as usize <= served);
-        self.expendable_from =
-            sizes.filter(|&size| self.has_room_for(size, workers.ids(), workers, config)).chain(provable).max();
+        let room = self.room_among(workers.ids(), workers, config);
+        self.expendable_from = sizes.filter(|&size| size as usize <= room).chain(provable).max();
     }
 }

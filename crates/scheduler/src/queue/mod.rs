@@ -229,6 +229,7 @@ impl Queue {
         let mut batch = self.batches.remove(index);
         batch.sealed_at = Some(now);
         batch.named_id = named_id;
+        self.history.sealed_at = Some(now);
         if let Some(proving) = batch.proving_mut() {
             proving.on_sealed(named_id, now);
         }

@@ -34,6 +34,10 @@ impl Queues {
         self.list.iter().find(|queue| **queue.name() == *name)
     }
 
+    pub fn named_mut(&mut self, name: &str) -> Option<&mut Queue> {
+        self.list.iter_mut().find(|queue| **queue.name() == *name)
+    }
+
     /// The queue that a batch belongs to.
     pub fn of(&self, job: JobId) -> Option<&Queue> {
         self.list.iter().find(|queue| queue.batches.iter().any(|batch| batch.job == job))

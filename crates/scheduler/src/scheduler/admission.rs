@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tutti_protocol::KeySetId;
+use tutti_protocol::{Ability, KeySetId};
 
 use super::capacity::ANY_SIZE;
 use super::{Scheduler, Survey};
@@ -32,6 +32,8 @@ const ZONE_LOSS_PERCENT: u32 = 60;
 pub(crate) struct History {
     /// Since when there have been too few workers.
     short_since: Option<Duration>,
+    /// When the last batch was admitted.
+    pub sealed_at: Option<Duration>,
     /// When the last proof ended.
     proven_at: Duration,
     /// How long the last few proofs took. Each is timed from its start, or from the end of the proof before it if that
@@ -79,17 +81,17 @@ impl Survey<'_> {
     /// still admits one that it can keep up with.
     pub fn admission_at(&self, queue: &str, set: KeySetId, size: u32) -> Result<(), Refused> {
         let queue = self.queues.named(queue).expect("the caller has looked the queue up");
-        let (alive, slices) = self.workers_and_unserved_slices(set, size, |_| true);
-        let needed = self.workers_needed_at(queue, size);
-        let slices = if needed == 0 { 0 } else { slices };
+        let (alive, needed) = (self.counted(set), self.workers_needed_at(queue, size));
+        let slices = if needed == 0 { 0 } else { self.unserved_slices(set, size) };
         let batches = self.queues.places_taken(queue) as u32;
         let are_some_to_come =
-            self.workers.len() < self.config.workers_expected as usize || self.workers.is_any_arriving(set);
+            self.workers.len() < self.config.workers_expected as usize || self.is_any_arriving(set);
         let is_new = are_some_to_come && self.now < self.last_newcomer_at.max(self.keys_changed_at) + CONNECTING_TIME;
         let (why, wait) = if is_new && (alive < needed || slices > 0) {
             (Shortage::Connecting { alive, needed }, Duration::ZERO)
         } else if alive < needed {
-            (Shortage::Workers { alive, needed }, self.wait_for_workers(queue))
+            let why = self.why_none_can_open(set).map(|reason| Shortage::Unable { alive: self.census().alive, reason });
+            (why.unwrap_or(Shortage::Workers { alive, needed }), self.wait_for_workers(queue))
         } else if slices > 0 && !self.has_room_for_keys(set, size) {
             (Shortage::Room { slices }, HINT_MAX)
         } else if slices > 0 {
@@ -100,6 +102,16 @@ impl Survey<'_> {
             return Ok(());
         };
         Err(Refused { why, retry_after: Duration::from_secs(wait.as_secs_f64().ceil().max(1.0) as u64) })
+    }
+
+    /// One worker's reason, if every live one has said that it cannot prove with these keys.
+    fn why_none_can_open(&self, set: KeySetId) -> Option<String> {
+        let live = self.troubled_by(set).filter(|worker| worker.is_alive());
+        let reasons = Vec::from_iter(live.filter_map(|worker| match worker.ability(set)? {
+            Ability::Unable(reason) => Some(reason),
+            Ability::Able { .. } => None,
+        }));
+        reasons.first().filter(|_| reasons.len() == self.census().alive as usize).map(|&reason| reason.clone())
     }
 
     /// Whether a batch would be admitted only by counting on workers that may have died unnoticed, since probes grow rare
@@ -137,17 +149,9 @@ impl Survey<'_> {
             .fold(measured, u32::min)
             .max(self.config.workers_min)
     }
-}
 
-impl Scheduler {
     pub(super) fn smallest_size(&self, set: KeySetId) -> u32 {
         self.key_sets.costs(set).and_then(|costs| costs.workload.smaller_sizes.first().copied()).unwrap_or(ANY_SIZE)
-    }
-
-    fn has_room_for_keys(&self, set: KeySetId, size: u32) -> bool {
-        let able = self.workers.ids().filter(|&id| !self.workers[id].is_unable(set));
-        let slices = self.key_sets[set].slices.min(size);
-        self.key_sets.placement_of(set).has_room_for(slices, able, &self.workers, &self.config)
     }
 
     /// How many of the workers that pass a test count for a new batch with these keys, and how many of the first
@@ -161,23 +165,9 @@ impl Scheduler {
         (counts.iter().filter(|&&counts| counts).count() as u32, unserved.count() as u32)
     }
 
-    /// Notes which queues have too few workers.
-    pub(super) fn record_shortages(&mut self) {
-        let needed_max = self.config.workers_expected.max(self.config.workers_min);
-        let survey = self.survey();
-        let is_short = |queue: &Queue| {
-            let able = self.able_workers(queue);
-            able < needed_max && able < survey.workers_needed_as_measured(queue, ANY_SIZE)
-        };
-        let shortages = Vec::from_iter(self.queues.iter().map(is_short));
-        for (queue, is_short) in self.queues.list.iter_mut().zip(shortages) {
-            queue.history.short_since = is_short.then(|| queue.history.short_since.unwrap_or(self.now));
-        }
-    }
-
     /// The live workers that can prove a queue's new batches.
     pub(super) fn able_workers(&self, queue: &Queue) -> u32 {
-        self.workers.able(queue.current_set())
+        self.able(queue.current_set())
     }
 
     /// Whether the live workers could prove one more batch by its deadline. A short deadline is stretched by up to a
@@ -190,16 +180,16 @@ impl Scheduler {
             let left = costs.batch(slices.min(costs.slices()) as usize) - work_done;
             Some(left.max(0.0) * self.best_pace(self.key_sets[set].keys.srs, costs)?)
         };
-        let others =
-            self.queues.iter().filter(|other| other.name() != queue.name() && other.settings.deadline.is_some());
-        let started = queue.proving_sealed().chain(others.filter_map(|other| other.proving_sealed().next()));
-        let ahead: f32 = started.filter_map(|it| core_seconds(it.set, it.slices.len() as u32, it.work)).sum();
+        let left_of = |it: &ProvingBatch| core_seconds(it.set, it.slices.len() as u32, it.work).unwrap_or(0.0);
+        let in_hand = |queue: &Queue| queue.settings.deadline.and(queue.proving_sealed().next()).map_or(0.0, left_of);
+        let of_others = self.work_in_hand.get_or_init(|| self.queues.iter().map(in_hand).sum()) - in_hand(queue);
+        let ahead = of_others + queue.proving_sealed().map(left_of).sum::<f32>();
         let unstarted = (queue.unfinished() - queue.proving_sealed().count()) as f32 + 1.0 - queue.history.early_share;
         let work = ahead + unstarted * core_seconds(queue.current_set(), size, 0.0).unwrap_or(0.0);
 
         let (cadence, deadline) = (queue.settings.cadence, queue.settings.deadline.unwrap_or_default());
         let time = deadline.max(deadline.min(cadence) + cadence);
-        work <= time.as_secs_f32() * self.workers.live().map(|worker| worker.cores as f32).sum::<f32>()
+        work <= time.as_secs_f32() * self.census().cores as f32
     }
 
     /// For how long a queue has had too few workers.
@@ -222,14 +212,6 @@ impl Scheduler {
         if is_below_floor { for_return } else { for_return.min(self.time_until_remeasuring(queue)) }
     }
 
-    /// How many of a set's slices have exactly this many live workers that could prove them.
-    pub(super) fn slices_with_copies(&self, set: KeySetId, copies: usize) -> u32 {
-        let is_able = Vec::from_iter(self.workers.iter().map(|worker| worker.is_alive() && worker.is_able(set)));
-        let holders = &self.key_sets.placement_of(set).holders[..self.key_sets[set].slices as usize];
-        let able_copies = holders.iter().map(|holders| holders.iter().filter(|id| is_able[id.index()]).count());
-        able_copies.filter(|&count| count == copies).count() as u32
-    }
-
     /// The time until a place in the backlog is free, going by the last few proofs.
     fn wait_for_outcome(&self, queue: &Queue) -> Duration {
         let history = &queue.history;
@@ -238,6 +220,22 @@ impl Scheduler {
         // only refused again.
         let quickest = history.proof_times.into_iter().filter(|time| !time.is_zero()).min().unwrap_or_default();
         (since + quickest).saturating_sub(self.now)
+    }
+}
+
+impl Scheduler {
+    /// Notes which queues have too few workers.
+    pub(super) fn record_shortages(&mut self) {
+        let needed_max = self.config.workers_expected.max(self.config.workers_min);
+        let survey = self.survey();
+        let is_short = |queue: &Queue| {
+            let able = survey.able_workers(queue);
+            able < needed_max && able < survey.workers_needed_as_measured(queue, ANY_SIZE)
+        };
+        let shortages = Vec::from_iter(self.queues.iter().map(is_short));
+        for (queue, is_short) in self.queues.list.iter_mut().zip(shortages) {
+            queue.history.short_since = is_short.then(|| queue.history.short_since.unwrap_or(self.now));
+        }
     }
 }
 

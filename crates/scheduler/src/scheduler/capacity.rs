@@ -1,20 +1,20 @@
 //! How many workers the queues need, and whether one more queue fits.
 //!
-//! Batches go earliest deadline first, so the test is that scheduler's *demand bound*: for each deadline, the work that
-//! can fall due within it must fit, even if every queue sends a batch at the same instant. A queue that is alone is held
-//! only to its cadence. Where batches are sent while they fill, only the work after the seal counts against the
-//! deadline. Background queues reserve nothing.
+//! A new queue must keep every deadline even if all queues seal at the same instant, but a queue that is alone is held only to
+//! its cadence. Background queues reserve nothing.
 //!
 //! With keys of several sizes, a queue's demand follows the sizes that its batches have lately had. Only the test of a new
 //! queue takes every queue at its largest.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
+use std::rc::Rc;
 
 use tutti_api::Fit;
 use tutti_protocol::{NamedKeys, SrsId};
 use tutti_records::{KeySetRecord, QueueSettings};
 
+use super::deadlines::{blocking, workers_for_deadlines};
 use super::{Scheduler, Survey};
 use crate::costs::Costs;
 use crate::queue::Queue;
@@ -41,7 +41,7 @@ pub(super) enum Estimate {
 }
 
 /// What one queue asks of the fleet. Times are in seconds.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Demand {
     pub cadence: f32,
     pub deadline: f32,
@@ -65,15 +65,58 @@ impl Demand {
     }
 
     /// The time of the queue's work that can fall due within a window.
-    fn due_within(&self, window: f32) -> f32 {
+    pub fn due_within(&self, window: f32) -> f32 {
         let batches = (((window - self.deadline) / self.cadence).floor() + 1.0).max(0.0);
         batches * self.worker_time * (1.0 - self.early_share)
     }
 }
 
+/// What some queues' cadences take together.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Cadences {
+    queues: u32,
+    /// The most that one of them would need alone.
+    workers_alone: u32,
+    workers_busy: f32,
+}
+
+impl Cadences {
+    fn with(self, demand: &Demand) -> Cadences {
+        Cadences {
+            queues: self.queues + 1,
+            workers_alone: self.workers_alone.max(demand.workers_alone),
+            workers_busy: self.workers_busy + demand.workers_busy(),
+        }
+    }
+
+    fn workers(self) -> u32 {
+        self.workers_alone.max(if self.queues < 2 { 0 } else { self.workers_busy.ceil() as u32 })
+    }
+}
+
+/// How quick the live workers are likely to be with the keys of one SRS. A pace here is in seconds for a point of an MSM.
+#[derive(Debug, Default)]
+pub(super) struct Speeds {
+    points_per_second: f32,
+    mean_pace: f32,
+    /// Each worker of the census's sample: its cores and its pace.
+    sample: Vec<(f32, f32)>,
+}
+
 impl Scheduler {
     /// Whether the fleet could serve its queues if the one of this name were added, or changed, to be like this.
     pub fn fit(&self, name: &str, settings: &QueueSettings, keys: &KeySetRecord, workload: &Workload) -> Fit {
+        self.survey().fit(name, settings, keys, workload)
+    }
+
+    /// How often a queue's demand has been estimated in this term, which is most of what admission and the status cost.
+    pub fn demands_estimated(&self) -> u64 {
+        self.demands_estimated.get()
+    }
+}
+
+impl Survey<'_> {
+    fn fit(&self, name: &str, settings: &QueueSettings, keys: &KeySetRecord, workload: &Workload) -> Fit {
         let others = self.queues.iter().filter(|queue| **queue.name() != *name);
         let mut demands =
             Vec::from_iter(others.filter_map(|queue| self.demand_of(queue, Estimate::EnoughWhenFull, 0..=ANY_SIZE)));
@@ -89,7 +132,9 @@ impl Scheduler {
         let own = self.demand(&self.config.settings(settings), &keys, &costs, costs.slices(), Estimate::EnoughWhenFull);
         demands.extend(own.map(|demand| Demand { early_share, ..demand }));
 
-        let (workers, workers_needed) = (self.workers.alive(), DemandBound::of(&demands).workers().max(1));
+        let for_cadences = demands.iter().fold(Cadences::default(), Cadences::with).workers();
+        let for_deadlines = if demands.len() < 2 { 0.0 } else { workers_for_deadlines(&demands, blocking(&demands)) };
+        let (workers, workers_needed) = (self.census().alive, for_cadences.max(for_deadlines.ceil() as u32).max(1));
         let (disk_bytes, disk_bytes_needed) = self.disk_for(keys.srs, workload);
         // A background queue takes no time from the others, even if the fleet is too small for them.
         let fits = (settings.is_background || workers_needed <= workers) && disk_bytes_needed <= disk_bytes;
@@ -140,21 +185,27 @@ impl Scheduler {
         Some((costs.batch_seconds()? / costs.whole_batch()).min(self.workers.typical_pace(srs)?))
     }
 
-    /// Each worker's usual pace. Keys that no batch has used yet are taken to be as quick, for their size, as keys that one
-    /// has. With no such keys, it goes by the MSM that the worker timed when it started.
-    fn likely_paces(&self, srs: SrsId, workload: &Workload) -> impl Fn(WorkerId) -> f32 {
-        let measured = self.open_workloads().filter(|&(srs, _)| self.workers.typical_pace(srs).is_some());
-        let nearest = measured.min_by_key(|&(other, _)| other != srs);
-        move |id| match nearest {
-            Some((other, its)) => self.workers.pace(id, other).usual * (workload.msm_points / its.msm_points),
-            None => self.workers[id].point_ns as f32 / 1e9 * workload.msm_points,
-        }
-    }
-
-    /// How often a queue's demand has been estimated in this term. Each time looks at every worker, which is most of what
-    /// admission and the status cost.
-    pub fn demands_estimated(&self) -> u64 {
-        self.demands_estimated.get()
+    /// It goes by each worker's usual pace. Keys that no batch has used yet are taken to be as quick, for their size, as keys
+    /// that one has. With no such keys, it goes by the MSM that the worker timed when it started.
+    fn speeds(&self, srs: SrsId) -> Rc<Speeds> {
+        self.speeds.get(srs, || {
+            let measured = self.open_workloads().filter(|&(srs, _)| self.workers.typical_pace(srs).is_some());
+            let nearest = measured.min_by_key(|&(other, _)| other != srs);
+            let of_worker = |id: WorkerId| {
+                let pace = match nearest {
+                    Some((other, its)) => self.workers.pace(id, other).usual / its.msm_points,
+                    None => self.workers[id].point_ns as f32 / 1e9,
+                };
+                (self.workers[id].cores as f32, pace)
+            };
+            let sample = self.census().sample.iter().copied().map(of_worker).collect();
+            let mut speeds = Speeds { sample, ..Speeds::default() };
+            for (cores, pace) in self.workers.live_ids().map(of_worker) {
+                speeds.points_per_second += cores / pace;
+                speeds.mean_pace += pace / self.census().alive as f32;
+            }
+            speeds
+        })
     }
 
     fn open_workloads(&self) -> impl Iterator<Item = (SrsId, &Workload)> {
@@ -180,28 +231,33 @@ impl Scheduler {
         // A fleet that is enough holds the keys of the largest size too, so only a part of a worker's are in this batch.
         let keys_in_use = if estimate == Estimate::Least { 1.0 } else { slices / costs.slices() as f32 };
         let keys_per_core_max = self.config.keys_per_core_max(costs.slices()) as f32 * keys_in_use;
-        let (mut alive, mut all_cores, mut cost_per_second, mut core_pace) = (0.0, 0.0, 0.0, 0.0);
-        let mut slices_per_cadence = 0.0;
-        let likely_pace = self.likely_paces(keys.srs, &costs.workload);
+        let (census, speeds, points) = (self.census(), self.speeds(keys.srs), costs.workload.msm_points);
+        let (alive, all_cores) = (census.alive as f32, census.cores as f32);
+        let (cost_per_second, core_pace) = match proven_pace {
+            Some(pace) => (all_cores / pace, pace),
+            None => (speeds.points_per_second / points, speeds.mean_pace * points),
+        };
+        let runs_max = |&id: &WorkerId| self.workers[id].runs_max(keys.id()) as f32;
+        let runs_max = self.runs_max.get(keys.id(), || census.sample.iter().map(runs_max).collect());
         self.demands_estimated.update(|count| count + 1);
-        for id in self.workers.live_ids() {
-            let (cores, runs_max) = (self.workers[id].cores as f32, self.workers[id].runs_max(keys.id()) as f32);
-            let pace = proven_pace.unwrap_or_else(|| likely_pace(id));
+        let (mut slices_per_cadence, mut sample_cost_per_second) = (0.0, 0.0);
+        for (&(cores, point_pace), &runs_max) in speeds.sample.iter().zip(&*runs_max) {
+            let pace = proven_pace.unwrap_or(point_pace * points);
             let served_in = |time: f32| {
                 let by_speed = time * cores / pace / (batch_cost / slices);
                 // Slices that do not all fit in memory take about twice as long.
                 let by_memory = by_speed.min(runs_max).max(by_speed / 2.0);
                 by_memory.min(keys_per_core_max * cores).max(1.0)
             };
-            all_cores += cores;
-            alive += 1.0;
-            cost_per_second += cores / pace;
-            core_pace += pace;
+            sample_cost_per_second += cores / pace;
             slices_per_cadence += match estimate {
                 Estimate::Least => served_in(cadence),
                 Estimate::Wanted { .. } => served_in(cadence).floor(),
                 Estimate::Enough | Estimate::EnoughWhenFull => served_in(cadence / margin).floor(),
             };
+        }
+        if speeds.sample.len() < census.alive as usize {
+            slices_per_cadence *= cost_per_second / sample_cost_per_second;
         }
         (alive > 0.0).then(|| Demand {
             cadence,
@@ -209,7 +265,7 @@ impl Scheduler {
             slices: slices as u32,
             worker_time: margin * batch_cost / (cost_per_second / alive),
             early_share: 0.0,
-            longest_task: costs.longest_task() * core_pace / alive,
+            longest_task: costs.longest_task() * core_pace,
             workers_alone: (slices / (slices_per_cadence / alive)).ceil() as u32,
             workers_for_keys: (slices / (keys_per_core_max * all_cores / alive)).ceil() as u32,
         })
@@ -218,9 +274,11 @@ impl Scheduler {
     /// The disk that the worker with the least has for each core, and what it would need with one more SRS in service.
     fn disk_for(&self, srs: SrsId, workload: &Workload) -> (u64, u64) {
         let mut by_srs = BTreeMap::<SrsId, u64>::new();
+        let workers = self.census().alive as usize;
         for (srs, workload) in self.open_workloads().chain([(srs, workload)]) {
             let bytes = by_srs.entry(srs).or_default();
-            let copies = self.config.key_copies(workload.slices()).min(self.workers.alive() as usize) as u64;
+            let placed = self.key_sets.placements.get(&srs).map_or(0, |placement| placement.copies(&self.config));
+            let copies = self.config.key_copies(workload.slices()).max(placed).min(workers) as u64;
             *bytes = (workload.key_bytes * u64::from(workload.slices()) * copies).max(*bytes);
         }
         let alive = self.workers.live();
@@ -228,9 +286,7 @@ impl Scheduler {
         let least = alive.map(|worker| worker.disk_bytes / u64::from(worker.cores)).min().unwrap_or(0);
         (least, by_srs.values().sum::<u64>().div_ceil(cores.max(1)))
     }
-}
 
-impl<'a> Survey<'a> {
     /// The workers that a queue needs, going by their speed. It is capped at the expected number, so a cluster with all
     /// its workers admits batches even if it is too slow for its cadence. The backlog's limit protects it.
     ///
@@ -248,12 +304,18 @@ impl<'a> Survey<'a> {
     pub(super) fn least_workers_up_to(&self, queue: &Queue, slices_max: u32) -> Option<u32> {
         let sizes = self.overdue_slices(queue, slices_max)..=slices_max;
         let own = self.measured_demand_within(queue, Estimate::Least, sizes)?;
-        let older = self.queues.iter().zip(&self.least_demands).filter(|(it, _)| it.record.rank < queue.record.rank);
-        let older = older.filter_map(|(it, known)| *known.get_or_init(|| self.measured_demand(it, Estimate::Least)));
-        Some(workers_for_cadences(&Vec::from_iter(older.chain([own]))))
+        let (place, mut before) = (self.place_of(queue), self.least_before.borrow_mut());
+        while before.len() <= place {
+            let with_last = |sum: &Cadences| {
+                self.measured_demand(&self.queues.list[before.len() - 1], Estimate::Least).map_or(*sum, |it| sum.with(&it))
+            };
+            let next = before.last().map(with_last).unwrap_or_default();
+            before.push(next);
+        }
+        Some(before[place].with(&own).workers())
     }
 
-    /// How many workers like the live ones it takes to serve this queue and the older ones, once that is known.
+    /// How many workers like the live ones it takes to keep the cadences of this queue and the older ones, once that is known.
     pub(super) fn workers_for_cadence(&self, queue: &Queue) -> Option<u32> {
         self.enough_for(queue).map(|(_, workers)| workers)
     }
@@ -265,15 +327,15 @@ impl<'a> Survey<'a> {
 
     fn enough_for(&self, queue: &Queue) -> Option<(Demand, u32)> {
         let in_one_pass = || {
-            let mut bound = DemandBound::default();
-            let add = |queue: &'a Queue| {
+            let mut sum = Cadences::default();
+            let add = |queue| {
                 let demand = self.measured_demand(queue, Estimate::Enough)?;
-                bound.push(demand);
-                Some((queue.name(), (demand, bound.workers())))
+                sum = sum.with(&demand);
+                Some((demand, sum.workers()))
             };
-            self.all_queues().iter().filter_map(add).collect()
+            self.queues.iter().map(add).collect()
         };
-        self.enough.get_or_init(in_one_pass).get(queue.name()).copied()
+        self.enough.get_or_init(in_one_pass)[self.place_of(queue)]
     }
 }
 
@@ -282,48 +344,4 @@ pub(super) fn sealed_and_proven_sizes(queue: &Queue) -> impl Iterator<Item = u32
     let set = queue.current_set();
     let sealed = queue.proving_sealed().filter(move |batch| batch.set == set);
     queue.history.sizes.with(set).chain(sealed.map(|batch| batch.slices.len() as u32))
-}
-
-fn workers_for_cadences(demands: &[Demand]) -> u32 {
-    let alone = demands.iter().map(|demand| demand.workers_alone).max().unwrap_or(0);
-    let busy: f32 = if demands.len() < 2 { 0.0 } else { demands.iter().map(Demand::workers_busy).sum() };
-    alone.max(busy.ceil() as u32)
-}
-
-/// The demand bound of a list of queues. Adding a queue takes one pass over the others.
-#[derive(Default)]
-pub(super) struct DemandBound {
-    demands: Vec<Demand>,
-    /// For each demand: the time of all the work that can fall due within its deadline.
-    due: Vec<f32>,
-}
-
-impl DemandBound {
-    pub fn of(demands: &[Demand]) -> Self {
-        let mut bound = DemandBound::default();
-        demands.iter().for_each(|&demand| bound.push(demand));
-        bound
-    }
-
-    fn push(&mut self, demand: Demand) {
-        for (earlier, due) in self.demands.iter().zip(&mut self.due) {
-            *due += demand.due_within(earlier.deadline);
-        }
-        self.demands.push(demand);
-        self.due.push(self.demands.iter().map(|it| it.due_within(demand.deadline)).sum());
-    }
-
-    /// The fewest workers that keep every cadence and, with several queues, every deadline.
-    fn workers(&self) -> u32 {
-        let for_deadlines = if self.demands.len() < 2 { 0.0 } else { self.workers_for_deadlines() };
-        workers_for_cadences(&self.demands).max(for_deadlines.ceil() as u32)
-    }
-
-    /// A queue that is alone waits for no other's task.
-    pub fn workers_for_deadlines(&self) -> f32 {
-        let blocking = self.demands.iter().filter(|_| self.demands.len() > 1);
-        let blocked = blocking.map(|demand| demand.longest_task).fold(0.0, f32::max);
-        let within = |(demand, due): (&Demand, &f32)| due / (demand.deadline - blocked).max(f32::EPSILON);
-        self.demands.iter().zip(&self.due).map(within).fold(0.0, f32::max)
-    }
 }

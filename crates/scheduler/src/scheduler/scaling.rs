@@ -3,13 +3,16 @@
 //! It goes by the core-seconds that whole proofs have taken, which do not depend on the size of the fleet. So following
 //! the number does not change it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
+use tutti_protocol::KeySetId;
 use tutti_records::{LoadRecord, QueueLoad};
 
-use super::Scheduler;
 use super::admission::left_after_zone_loss;
-use super::capacity::{Demand, DemandBound, Estimate, sealed_and_proven_sizes};
+use super::capacity::{Demand, Estimate, sealed_and_proven_sizes};
+use super::deadlines::{at_busiest_moment, blocking, workers_for_deadlines};
+use super::{Scheduler, Survey};
 use crate::Settings;
 use crate::damper::Damper;
 use crate::key_sets::KeySet;
@@ -31,6 +34,8 @@ pub(super) struct Scaling {
     followed: Option<(Duration, u32)>,
     record: Option<LoadRecord>,
     recorded_at: Duration,
+    /// What an earlier leader measured: the seconds that one core takes for a full batch.
+    inherited_seconds: BTreeMap<KeySetId, f32>,
 }
 
 impl Scheduler {
@@ -46,8 +51,9 @@ impl Scheduler {
 
     /// Takes up an earlier leader's [`load`](Self::load). Call it once the scheduler has the queues that it inherits.
     pub fn inherit_load(&mut self, record: LoadRecord) {
-        for queue in &mut self.queues.list {
-            let Some(load) = record.queues.iter().find(|load| load.queue == *queue.name()) else { continue };
+        for load in &record.queues {
+            self.scaling.inherited_seconds.extend(load.batch_seconds.map(|seconds| (load.set, seconds)));
+            let Some(queue) = self.queues.named_mut(&load.queue) else { continue };
             queue.history.sizes.push(load.set, load.slices_max, self.now);
             queue.history.sizes.push_low(load.set, load.slices_settled, self.now);
             queue.history.early_share = load.early_share;
@@ -58,25 +64,19 @@ impl Scheduler {
         self.scaling.recorded_at = self.now;
     }
 
-    /// Whether the fleet had what was wanted until that rose, has not lost most of it, and may still be growing.
-    pub(super) fn is_following_wanted(&self) -> bool {
-        self.scaling.followed.is_some_and(|(at, wanted)| {
-            self.now < at + self.config.tuning.growth_time && self.workers.alive() >= left_after_zone_loss(wanted)
-        })
-    }
-
     pub(super) fn update_workers_wanted(&mut self) {
         if self.workers.alive() >= self.workers_wanted() {
             self.scaling.followed = Some((self.now, self.workers_wanted()));
         }
-        let Some(need) = self.workers_for_load().or_else(|| self.workers_without_measurement()) else { return };
+        let Some(need) = self.survey().workers_for_now() else { return };
         let cadences = self.queues.iter().map(|queue| queue.settings.cadence * WINDOW_CADENCES);
         let workers_wanted = self.scaling.wanted.follow(need, cadences.fold(WINDOW_MAX, Duration::min), self.now);
         let numbers = |wanted, followed: Option<(Duration, u32)>| (wanted, followed.map(|(_, wanted)| wanted));
         let recorded = self.load().map(|record| numbers(record.workers_wanted, record.followed));
         let has_changed = recorded != Some(numbers(workers_wanted, self.scaling.followed));
         if has_changed || self.now >= self.scaling.recorded_at + RECORD_GAP_MIN {
-            let queues = self.queues.iter().filter_map(|queue| self.load_of(queue)).collect();
+            let survey = self.survey();
+            let queues = self.queues.iter().filter_map(|queue| survey.load_of(queue)).collect();
             self.scaling.record = Some(LoadRecord { workers_wanted, followed: self.scaling.followed, queues });
             self.scaling.recorded_at = self.now;
         }
@@ -89,26 +89,47 @@ impl Scheduler {
             floor => floor + u32::from(floor < self.config.workers_expected),
         }
     }
+}
+
+impl Survey<'_> {
+    /// Whether the fleet had what was wanted until that rose, has not lost most of it, and may still be growing.
+    pub(super) fn is_following_wanted(&self) -> bool {
+        self.scaling.followed.is_some_and(|(at, wanted)| {
+            self.now < at + self.config.tuning.growth_time && self.census().alive >= left_after_zone_loss(wanted)
+        })
+    }
+
+    fn workers_for_now(&self) -> Option<u32> {
+        self.workers_for_load().or_else(|| self.workers_without_measurement())
+    }
 
     /// The workers that the queues need now. `None` while no proof, or no live worker, shows what a worker can do.
     fn workers_for_load(&self) -> Option<u32> {
-        let (mut reserved, mut busy, mut least, mut slices) = (Vec::<Demand>::new(), 0.0, 0, 0);
+        let (mut reserved, mut busy, mut least, mut slices) = (Vec::new(), 0.0, 0, 0);
+        let mut timed = Vec::new();
+        // Keys that have had no proof are taken to be as quick, for their size, as keys that have.
+        let usual_pace = self.key_sets.list.iter().find_map(|set| self.point_pace(set))?;
         for queue in self.queues.iter().filter(|queue| self.wants_workers(queue)) {
             // Keys that the leader cannot open must not hide the load of the other queues.
-            let Some(demand) = self.demand_at_peak(queue) else { continue };
+            let Some(demand) = self.demand_at_peak(queue, usual_pace) else { continue };
             let is_background = queue.settings.deadline.is_none();
             let behind = queue.unfinished().saturating_sub(usize::from(!is_background)) + self.refused(queue).count();
             let catching_up = behind.min(CATCH_UP_CADENCES) as f32 / CATCH_UP_CADENCES as f32;
             busy += demand.workers_busy() * (f32::from(!is_background) + catching_up);
             least = least.max(demand.workers_for_keys).max(if is_background { 0 } else { demand.workers_alone });
             slices += demand.slices;
-            reserved.extend((!is_background).then_some(demand));
+            if !is_background {
+                reserved.push(demand);
+                timed.extend(queue.history.sealed_at.map(|at| (demand, (self.now - at).as_secs_f32())));
+            }
         }
         // No count of workers shortens a task, so one that takes most of a deadline must not call for all there are.
-        let blocked_max = reserved.iter().map(|demand| demand.deadline / 2.0).fold(f32::MAX, f32::min);
-        reserved.iter_mut().for_each(|demand| demand.longest_task = demand.longest_task.min(blocked_max));
+        let blocked = reserved.iter().map(|demand| demand.deadline / 2.0).fold(blocking(&reserved), f32::min);
+        // Until this leader has seen when a queue seals, that queue's deadline counts only by itself.
+        let alone = reserved.chunks(1).map(|demand| workers_for_deadlines(demand, blocked));
+        let for_deadlines = alone.fold(workers_for_deadlines(&at_busiest_moment(&timed), blocked), f32::max);
         // A slice runs on one worker, so no more than that many can help with a deadline that is out of reach.
-        let useful = (DemandBound::of(&reserved).workers_for_deadlines().max(busy).ceil() as u32).min(slices);
+        let useful = (for_deadlines.max(busy).ceil() as u32).min(slices);
         (slices > 0).then_some(useful.max(least))
     }
 
@@ -127,30 +148,26 @@ impl Scheduler {
     }
 
     /// What a queue asks if each batch is like the largest recent one. A background queue's cadence stands for its deadline.
-    fn demand_at_peak(&self, queue: &Queue) -> Option<Demand> {
+    fn demand_at_peak(&self, queue: &Queue, usual_pace: f32) -> Option<Demand> {
         let set = &self.key_sets[queue.current_set()];
         let costs = set.costs.as_ref()?;
         let slices = self.peak_slices(queue).unwrap_or(u32::MAX).min(costs.slices());
         let deadline = queue.settings.deadline.unwrap_or(queue.settings.cadence);
         let settings = Settings { deadline: Some(deadline), ..queue.settings };
-        let estimate = Estimate::Wanted { pace: self.pace_by_proofs(set)? };
+        let estimate = Estimate::Wanted { pace: self.point_pace(set).unwrap_or(usual_pace) * costs.workload.msm_points };
         let demand = self.demand(&settings, &set.keys, costs, slices, estimate)?;
         Some(Demand { early_share: queue.history.early_share, ..demand })
     }
 
-    /// Keys that have had no proof are taken to be as quick, for their size, as keys that have.
-    fn pace_by_proofs(&self, set: &KeySet) -> Option<f32> {
-        let per_point = |set: &KeySet| {
-            let costs = set.costs.as_ref()?;
-            Some(self.batch_seconds(set)? / costs.whole_batch() / costs.workload.msm_points)
-        };
-        let seconds = per_point(set).or_else(|| self.key_sets.list.iter().find_map(per_point))?;
-        Some(seconds * set.costs.as_ref()?.workload.msm_points)
+    /// The seconds for a point of an MSM, by the proofs with these keys.
+    fn point_pace(&self, set: &KeySet) -> Option<f32> {
+        let costs = set.costs.as_ref()?;
+        Some(self.batch_seconds(set)? / costs.whole_batch() / costs.workload.msm_points)
     }
 
     /// The seconds that one core takes for a full batch, by this leader's proofs or else by an earlier leader's.
     fn batch_seconds(&self, set: &KeySet) -> Option<f32> {
-        let inherited = || self.load()?.queues.iter().find(|load| load.set == set.keys.id())?.batch_seconds;
+        let inherited = || self.scaling.inherited_seconds.get(&set.keys.id()).copied();
         set.costs.as_ref().and_then(|costs| costs.batch_seconds()).or_else(inherited)
     }
 

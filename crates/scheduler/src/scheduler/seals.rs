@@ -139,7 +139,7 @@ impl Scheduler {
             // A key that has lost its last holder is fetched at once.
             Shortage::Connecting { .. } | Shortage::Keys { .. } => true,
             // Only a moment after it joins does a worker answer its first probe, and say which keys it holds.
-            Shortage::Workers { .. } | Shortage::Room { .. } => wait == Wait::Connecting,
+            Shortage::Workers { .. } | Shortage::Unable { .. } | Shortage::Room { .. } => wait == Wait::Connecting,
             Shortage::Backlog { .. } => false,
         };
         if are_workers_coming && may_wait_for(Wait::Connecting) {

@@ -69,7 +69,7 @@ impl Scheduler {
             self.startup = Startup::Complete;
         } else if self.startup == Startup::Listening
             && has_settled(self.quiet_before_proving())
-            && self.queues.iter().any(|queue| self.slices_with_copies(queue.current_set(), 0) == 0)
+            && self.survey().has_keys_of_any_queue()
         {
             self.startup = Startup::Proving;
         } else {

@@ -1,6 +1,6 @@
 //! What the fleet and its queues look like from outside.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tutti_api::{BatchView, FetchProgress, SliceView, Snapshot, Summary, Usage, WorkerState, WorkerView};
@@ -43,17 +43,16 @@ impl Survey<'_> {
         let queue = self.queues.named(queue)?;
         let set = queue.current_set();
         let srs = self.key_sets[set].keys.srs;
-        let counts = |worker: &&Worker| worker.counts_for_admission(self.now) && worker.is_able(set);
         let mut summary = Summary {
-            alive: self.workers.iter().filter(counts).count() as u32,
+            alive: self.counted(set),
             needed: self.workers_needed_at(queue, self.smallest_size(set)),
             wanted: self.workers_wanted(),
             for_cadence: self.workers_for_cadence(queue),
             expected: self.config.workers_expected,
-            quarantined: self.workers.iter().filter(|worker| worker.is_blamed() && worker.is_shown()).count() as u32,
+            quarantined: self.census().quarantined,
             ready: false,
             admitting_full: self.admission_at(queue.name(), set, ANY_SIZE).is_ok(),
-            keys_missing: self.workers.live_ids().map(|id| self.key_sets.placements[&srs].keys_missing(id)).sum(),
+            keys_missing: self.coverage(set).keys_missing,
             slices_unserved: self.slices_with_copies(set, 0),
             slices_without_stand_in: self.slices_with_copies(set, 1),
             backlog: queue.backlog() as u32,
@@ -65,13 +64,18 @@ impl Survey<'_> {
             .concat(),
         };
         let has_keys = self.is_placed(srs) && summary.keys_missing == 0 && summary.slices_unserved == 0;
-        summary.ready = self.workers.able(set) >= summary.expected && has_keys;
+        summary.ready = self.able(set) >= summary.expected && has_keys;
         Some(summary)
     }
 
     /// Every queue, the oldest first.
     pub fn queues(&self) -> Vec<tutti_api::Queue> {
-        self.queues.iter().map(|queue| self.queue_view(queue)).collect()
+        self.queues.iter().map(|queue| self.describe(queue)).collect()
+    }
+
+    /// One queue, if there is one of this name.
+    pub fn queue_view(&self, queue: &str) -> Option<tutti_api::Queue> {
+        self.queues.named(queue).map(|queue| self.describe(queue))
     }
 
     /// The cluster in full, or with `only`, all but the other queues. The summary is that of the oldest queue shown.
@@ -90,7 +94,7 @@ impl Survey<'_> {
         let batches = self.queues.proving().map(|batch| self.batch_view(batch, now));
         Snapshot {
             summary: oldest.and_then(|queue| self.summary(queue.name())).unwrap_or_default(),
-            queues: shown.map(|queue| self.queue_view(queue)).collect(),
+            queues: shown.map(|queue| self.describe(queue)).collect(),
             workers,
             workers_unseen: self.workers_unseen(),
             batches: batches.filter(|batch| is_shown(&batch.queue)).collect(),
@@ -107,7 +111,7 @@ impl Survey<'_> {
         let is_ready =
             |&id: &WorkerId| self.workers[id].is_able(set) && self.key_sets.placements[&srs].keys_missing(id) == 0;
         let workers_ready = self.workers.live_ids().filter(is_ready).count() as u32;
-        let workers_wanted = self.workers.alive().max(self.workers_needed(queue));
+        let workers_wanted = self.census().alive.max(self.workers_needed(queue));
         let slices_missing = self.key_sets.costs(set).map(|_| self.slices_with_copies(set, 0));
         let ready = self.is_placed(srs) && slices_missing == Some(0) && workers_ready >= workers_wanted;
         let problems = self.key_problems(set, &name);
@@ -121,8 +125,8 @@ impl Survey<'_> {
 
     /// The queues that could make progress, but for those whose oldest batch wants workers that a more urgent one has.
     pub fn unhindered_queues(&self) -> Vec<QueueName> {
-        let wanting_workers = Vec::from_iter(self.queues.proving().filter(|it| !it.is_blocked()).map(|it| it.job));
-        let gives_way = |queue: &Queue| wanting_workers.iter().skip(1).any(|&job| queue.oldest() == Some(job));
+        let behind = BTreeSet::from_iter(self.queues.proving().filter(|it| !it.is_blocked()).map(|it| it.job).skip(1));
+        let gives_way = |queue: &Queue| queue.oldest().is_some_and(|job| behind.contains(&job));
         let unhindered = self.queues.iter().filter(|queue| self.could_move(queue) && !gives_way(queue));
         unhindered.map(|queue| queue.name().clone()).collect()
     }
@@ -131,7 +135,7 @@ impl Survey<'_> {
         queue.backlog() > 0 && self.able_workers(queue) >= self.workers_needed(queue).max(1)
     }
 
-    fn queue_view(&self, queue: &Queue) -> tutti_api::Queue {
+    fn describe(&self, queue: &Queue) -> tutti_api::Queue {
         let (settings, set) = (&queue.settings, queue.current_set());
         tutti_api::Queue {
             name: queue.name().to_string(),
@@ -189,8 +193,7 @@ impl Survey<'_> {
         }
         if let Some(needed) = self.workers_for_cadence(queue).filter(|&needed| needed > self.config.workers_expected) {
             let seconds = queue.settings.cadence.as_secs();
-            let is_oldest = self.queues.iter().all(|other| other.record.rank >= queue.record.rank);
-            let beside = if is_oldest { "" } else { ", beside the older queues," };
+            let beside = if self.place_of(queue) == 0 { "" } else { ", beside the older queues," };
             problems.push(format!(
                 "a batch every {seconds} s{beside} takes {needed} workers like these; start more workers"
             ));
@@ -200,8 +203,12 @@ impl Survey<'_> {
 
     /// Why the leader or some workers cannot fetch a set of keys, or prove with it.
     fn key_problems(&self, set: KeySetId, name: &str) -> Vec<String> {
+        self.key_problems.get((set, name.into()), || self.find_key_problems(set, name)).to_vec()
+    }
+
+    fn find_key_problems(&self, set: KeySetId, name: &str) -> Vec<String> {
         let mut reported = Vec::new();
-        for worker in self.workers.iter().filter(|worker| worker.link.is_some()) {
+        for worker in self.troubled_by(set) {
             if let Some(Ability::Unable(reason)) = worker.ability(set) {
                 reported.push((format!("cannot get ready for the keys `{name}`: {reason}"), worker));
             }

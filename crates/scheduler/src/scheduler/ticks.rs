@@ -98,7 +98,7 @@ impl Scheduler {
         }
         self.dismiss_drained();
         self.answer_seals();
-        // This looks at every worker for every pair of queues, and times only what lasts for seconds.
+        // This looks at every queue, and times only what lasts for seconds.
         if now >= self.shortages_recorded_at + TICK_GAP_MAX {
             self.shortages_recorded_at = now;
             self.record_shortages();
@@ -147,7 +147,8 @@ impl Scheduler {
     fn check_keys_are_opened(&mut self) {
         for set in self.key_sets.list.iter_mut().filter(|set| set.costs.is_none()) {
             let id = set.keys.id();
-            let is_awaited = self.queues.iter().any(|queue| queue.awaits_proof_with(id)) && self.workers.able(id) > 0;
+            let is_awaited = self.queues.iter().any(|queue| queue.awaits_proof_with(id))
+                && self.workers.live().any(|worker| worker.is_able(id));
             set.awaited_since = is_awaited.then(|| set.awaited_since.unwrap_or(self.now));
             if set.awaited_since.take_if(|since| self.now > *since + OPENING_TIME_MAX).is_some() {
                 let why = format!("workers can open the keys `{}`, and it cannot", set.keys.name);

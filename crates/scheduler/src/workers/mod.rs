@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tutti_protocol::{Hello, Inventory, KeySetId, NamedKeys, Order, SrsId};
+use tutti_protocol::{Hello, Inventory, NamedKeys, Order, SrsId};
 
 pub(crate) use self::crashing::Control;
 use self::departures::Offenders;
@@ -107,17 +107,6 @@ impl Workers {
 
     pub fn alive(&self) -> u32 {
         self.live().count() as u32
-    }
-
-    /// How many live workers can prove with a set of keys.
-    pub fn able(&self, set: KeySetId) -> u32 {
-        self.live().filter(|worker| worker.is_able(set)).count() as u32
-    }
-
-    /// Whether a connected worker has yet to say if it can prove with a set of keys, or to answer its first probe.
-    pub fn is_any_arriving(&self, set: KeySetId) -> bool {
-        let mut connected = self.iter().filter(|worker| worker.link.is_some());
-        connected.any(|worker| worker.ability(set).is_none() || worker.contact.owes_first_answer)
     }
 
     /// Tells the workers which sets of keys are in service, and forgets what was known of any other.

@@ -1,9 +1,11 @@
 //! The leader's picture of one worker.
 
-use std::collections::BTreeMap;
+use std::cell::OnceCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use tutti_protocol::{Ability, KeySetId, NamedKeys, RunId, SrsId, Tag, TaskId, Usage};
 
 use super::crashing::CrashStreak;
@@ -117,7 +119,9 @@ pub(crate) struct Worker {
     pub point_ns: u32,
     /// For each set of keys in service: its SRS, and whether the worker can prove with it. That is `None` while the
     /// worker is opening the set.
-    abilities: BTreeMap<KeySetId, (SrsId, Option<Ability>)>,
+    abilities: FxHashMap<KeySetId, (SrsId, Option<Ability>)>,
+    /// What follows from `abilities`, until that changes.
+    digest: OnceCell<Digest>,
     /// How fast it has been with each SRS that it has used. An SRS fixes the curve and the size of a slice.
     pub paces: BTreeMap<SrsId, Pace>,
     /// When the inputs that it has been sent should have arrived. Until then it is not taken to be late.
@@ -134,6 +138,16 @@ pub(crate) struct Worker {
     pub usage: Usage,
 }
 
+/// The answers that would otherwise take a pass over all the sets of keys.
+#[derive(Debug, Default)]
+struct Digest {
+    /// The sets that the worker cannot prove with, or is still opening.
+    lacking: BTreeSet<KeySetId>,
+    has_answered_for_any: bool,
+    /// For each SRS in service: whether it is unable to prove with every set, and how many of the largest runs fit in memory.
+    by_srs: BTreeMap<SrsId, (bool, u32)>,
+}
+
 impl Worker {
     pub fn new(name: Arc<str>, now: Duration) -> Worker {
         Worker { name, contact: Contact::new(now), cores: 1, ..Worker::default() }
@@ -147,6 +161,7 @@ impl Worker {
     /// Keeps what is known about these sets of keys, and forgets all others.
     pub fn follow_key_sets(&mut self, sets: &[NamedKeys]) {
         let mut known = std::mem::take(&mut self.abilities);
+        self.digest.take();
         for keys in sets {
             self.abilities.insert(keys.id(), known.remove(&keys.id()).unwrap_or((keys.srs, None)));
         }
@@ -157,11 +172,13 @@ impl Worker {
     /// Replaces all that the worker has said about the sets of keys.
     pub fn set_abilities(&mut self, abilities: &[(KeySetId, Ability)]) {
         self.abilities.values_mut().for_each(|(_, ability)| *ability = None);
+        self.digest.take();
         abilities.iter().for_each(|(set, ability)| self.set_ability(*set, ability));
     }
 
     pub fn set_ability(&mut self, set: KeySetId, ability: &Ability) {
         if let Some((_, known)) = self.abilities.get_mut(&set) {
+            self.digest.take();
             *known = Some(match ability {
                 Ability::Able { runs_max } => Ability::Able { runs_max: 1.max(*runs_max) },
                 Ability::Unable(reason) => Ability::Unable(fit_to_show(reason)),
@@ -182,25 +199,35 @@ impl Worker {
         matches!(self.ability(set), Some(Ability::Unable(_)))
     }
 
+    /// The sets that it cannot prove with yet, has reported a problem with, or has crashed on. One may come twice.
+    pub fn troubled_sets(&self) -> impl Iterator<Item = KeySetId> {
+        let reported = self.problems.iter().map(|(set, _)| set);
+        self.digest().lacking.iter().chain(reported).chain(self.crash_streaks.keys()).copied()
+    }
+
+    /// Whether it has yet to show that it was alive after its inventory was sent.
+    pub fn owes_first_answer(&self) -> bool {
+        self.contact.owes_first_answer
+    }
+
     /// Whether it can prove with each set of this SRS, unless `other` is known to be unable to.
     pub fn is_as_able_as(&self, other: &Worker, srs: SrsId) -> bool {
-        let mut sets = self.abilities.iter().filter(|(_, (used, _))| *used == srs);
-        sets.all(|(&set, _)| self.is_able(set) || other.is_unable(set))
+        self.digest().lacking.iter().all(|set| self.abilities[set].0 != srs || other.is_unable(*set))
     }
 
     /// Whether it has just started, and has not yet opened any of the sets of keys in service.
     pub fn is_starting(&self) -> bool {
-        !self.abilities.is_empty() && self.abilities.values().all(|(_, ability)| ability.is_none())
+        !self.abilities.is_empty() && !self.digest().has_answered_for_any
     }
 
     /// Whether a set in service uses this SRS, and the worker is unable to prove with each one that does.
     pub fn has_no_use_for(&self, srs: SrsId) -> bool {
-        self.uses(srs) && self.abilities_for(srs).all(|ability| matches!(ability, Some(Ability::Unable(_))))
+        self.digest().by_srs.get(&srs).is_some_and(|&(is_useless, _)| is_useless)
     }
 
     /// Whether a set in service uses this SRS.
     pub fn uses(&self, srs: SrsId) -> bool {
-        self.abilities_for(srs).next().is_some()
+        self.digest().by_srs.contains_key(&srs)
     }
 
     /// How many runs of a set fit in its memory. There is no limit until it has said.
@@ -210,11 +237,21 @@ impl Worker {
 
     /// The same, for the largest runs of any set with this SRS.
     pub fn runs_max_for(&self, srs: SrsId) -> u32 {
-        self.abilities_for(srs).map(runs_max_of).min().unwrap_or(u32::MAX)
+        self.digest().by_srs.get(&srs).map_or(u32::MAX, |&(_, runs_max)| runs_max)
     }
 
-    fn abilities_for(&self, srs: SrsId) -> impl Iterator<Item = Option<&Ability>> {
-        self.abilities.values().filter(move |(used, _)| *used == srs).map(|(_, ability)| ability.as_ref())
+    fn digest(&self) -> &Digest {
+        self.digest.get_or_init(|| {
+            let mut digest = Digest::default();
+            for (&set, (srs, ability)) in &self.abilities {
+                digest.lacking.extend((!matches!(ability, Some(Ability::Able { .. }))).then_some(set));
+                digest.has_answered_for_any |= ability.is_some();
+                let (is_useless, runs_max) = digest.by_srs.entry(*srs).or_insert((true, u32::MAX));
+                *is_useless &= matches!(ability, Some(Ability::Unable(_)));
+                *runs_max = runs_max_of(ability.as_ref()).min(*runs_max);
+            }
+            digest
+        })
     }
 
     /// Whether it is in quarantine for a fault that is known to be its own.

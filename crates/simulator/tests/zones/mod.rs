@@ -176,11 +176,10 @@ fn no_zone_is_left_out_on_a_host_that_is_only_busy() {
 
 /// The number is meant to have a quarter to spare.
 #[test]
-#[should_panic(expected = "known issue: too many workers are wanted")]
 fn sixteen_rollups_want_little_more_than_a_fleet_that_keeps_their_cadences() {
     let scenario =
         Slots { load: 24.0 / 128.0, slowness: 1.1, ..Slots::new(Circuit::Payments, 24) }.scenario(0, Faults::None);
     let record = run(&scenario).unwrap();
     assert!((0..16).flat_map(|queue| slots::waits(&scenario, &record, queue)).all(|wait| wait < 12.0));
-    assert!(record.summary.wanted <= 30, "known issue: too many workers are wanted: {}", record.summary.wanted);
+    assert!(record.summary.wanted <= 30, "{} workers are wanted", record.summary.wanted);
 }
