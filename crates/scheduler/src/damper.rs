@@ -15,6 +15,11 @@ pub(crate) struct Damper {
 }
 
 impl Damper {
+    /// The needs so far were guesses, and must not hold the count up.
+    pub fn forget_needs(&mut self) {
+        self.peaks.clear();
+    }
+
     /// The count follows the highest need within the `window`, unless that is only a little lower.
     pub fn follow(&mut self, need: u32, window: Duration, now: Duration) -> u32 {
         self.peaks.retain(|&(at, peak)| peak > need && now < at + window);

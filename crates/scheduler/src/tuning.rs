@@ -80,7 +80,9 @@ pub struct Tuning {
     /// A new leader tells workers to fetch keys when the fleet has not grown for this long. Sooner, the first few
     /// workers to connect would be told to fetch every key.
     pub quiet_before_keys: Duration,
-    /// How many batches are proven at once. A worker that has done its part in the first goes on to the next.
+    /// A batch does not start while the more urgent ones of all queues have this many slices for each core of the fleet.
+    pub slices_ahead_per_core: usize,
+    /// How many of one queue's batches are proven at once. A worker that has done its part in the first goes on to the next.
     pub batches_at_once: usize,
     /// A proof is taken to last this many times as long as perfect balance would give, in the number of workers that
     /// the status advises, and when a queue is added. No batch is refused by it.
@@ -132,6 +134,7 @@ impl Default for Tuning {
 
             quiet_before_proving: Duration::from_millis(300),
             quiet_before_keys: Duration::from_secs(3),
+            slices_ahead_per_core: 8,
             batches_at_once: 2,
             cadence_margin: 1.25,
             growth_time: Duration::from_secs(300),

@@ -256,3 +256,16 @@ fn a_leader_stops_if_a_batch_is_saved_under_another_id_than_its_proofs() {
     put(&mut fleet, 20, 2);
     fleet.handle(common::saved(3, common::record(JobId(20))));
 }
+
+#[test]
+fn keys_that_no_worker_can_open_are_refused_with_the_workers_reason() {
+    let mut fleet = Fleet::new(2, 2, JobId(1));
+    fleet.run(11 * SECOND, |_, work| right(work));
+    for link in [0, 1].map(LinkId) {
+        assert_eq!(fleet.admission(), Ok(()));
+        let unable = tutti_protocol::Ability::Unable("it lacks the memory".into());
+        fleet.handle(common::report(link, Report::Ability(common::set(), unable)));
+    }
+    let refused = fleet.admission().unwrap_err();
+    assert_eq!(refused.why.to_string(), "none of the 2 live workers can open the queue's keys: it lacks the memory");
+}

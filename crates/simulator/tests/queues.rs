@@ -3,6 +3,7 @@
 //! `--nocapture` prints the figures, for journal/queues.md.
 
 mod common;
+mod overload;
 
 use std::time::Duration;
 

@@ -10,7 +10,10 @@ use common::{hang, kill, seconds, slow, wait, with};
 use rayon::prelude::*;
 use tutti_scheduler::Tuning;
 use tutti_simulator::slots::{Circuit, Faults, Slots};
-use tutti_simulator::{Fault, Keys, Kind, Lie, Machines, Record, Scenario, Target, run, slice_cost, tasks};
+use tutti_simulator::studies::quantile;
+use tutti_simulator::{
+    Batch, Fault, Keys, Kind, LeaderCosts, Lie, Machines, Queue, Record, Scenario, Target, run, slice_cost, tasks,
+};
 
 const SEEDS: u64 = 20;
 /// These stand for infinity.
@@ -317,6 +320,34 @@ fn batches_at_once() {
     }
     let drained = |record: &Record| (0..record.batches.len()).map(|batch| wait(record, batch)).fold(0.0, f64::max);
     check(burst, |it| it.batches_at_once = 1, drained, 1.2);
+}
+
+/// So many queues share one set of keys, and each sends a batch at once.
+fn sealing_together(queues: usize, slices: u32, workers: u32) -> Scenario {
+    Scenario {
+        queues: vec![Queue::default(); queues],
+        batches: (0..queues).map(|queue| Batch { queue, ..Batch::default() }).collect(),
+        ..Scenario::calm(0, slices, workers, Machines::FINE, 0)
+    }
+}
+
+fn mean_wait(record: &Record) -> f64 {
+    (0..record.batches.len()).map(|batch| wait(record, batch)).sum::<f64>() / record.batches.len() as f64
+}
+
+/// With one lane, the keys of four slices reach only 32 of the workers, and start on four.
+#[test]
+fn lanes_max() {
+    check_over(4, sealing_together(20, 4, 80), |tuning| tuning.lanes_max = 1, mean_wait, 1.5);
+}
+
+/// A slow leader would first hand out every batch's slices.
+#[test]
+fn slices_ahead_per_core() {
+    let machines = Machines { input_bytes: 1_000_000, ..Machines::FINE };
+    let scenario = Scenario { machines, leader_costs: Some(LeaderCosts::measured(64)), ..sealing_together(60, 16, 16) };
+    let first_waits = |record: &Record| quantile((0..record.batches.len()).map(|batch| wait(record, batch)), 0.05);
+    check_over(2, scenario, |tuning| tuning.slices_ahead_per_core = usize::MAX, first_waits, 1.15);
 }
 
 /// An autoscaler gives the cluster just the workers that it asks for, and one of them dies in each batch.

@@ -45,8 +45,16 @@ impl Placement {
                 }
             }
             let (slices, costs) = (vec![Vec::new(); self.disks.len()], vec![0.0; self.disks.len()]);
-            let mut loads =
-                Loads { placement: self, lane, workers, band: 0..0, slices, costs, earlier: &earlier, staying: &staying };
+            let mut loads = Loads {
+                placement: self,
+                lane,
+                workers,
+                band: 0..0,
+                slices,
+                costs,
+                earlier: &earlier,
+                staying: &staying,
+            };
             for band in &bands {
                 loads.add_band(band.clone());
                 loads.assign_missing_homes();
@@ -198,7 +206,8 @@ impl Loads<'_> {
         let srs = self.placement.srs;
         let runs_max = self.workers[id].runs_max_for(srs) as usize;
         let rebuilt = if slices > runs_max { slices + 1 - runs_max } else { 0 };
-        (self.earlier[id.index()] + cost + rebuilt as f32) * self.workers.pace(id, srs).usual / self.workers[id].cores as f32
+        (self.earlier[id.index()] + cost + rebuilt as f32) * self.workers.pace(id, srs).usual
+            / self.workers[id].cores as f32
     }
 
     /// The worker that would end first if each were given the slice that is `offered` to it.

@@ -37,7 +37,8 @@ impl Placement {
             while let Some((giver_time, giver)) = givers.pop() {
                 let Some(slice) = offers[giver.index()].pop() else { continue };
                 let Some(Reverse((_, taker))) = takers.pop().filter(|taker| taker.0.0 < giver_time) else { break };
-                self.lanes[0].due_homes[slice as usize] = Some(DueHome { home: taker, awaited: taker, is_promised: true });
+                self.lanes[0].due_homes[slice as usize] =
+                    Some(DueHome { home: taker, awaited: taker, is_promised: true });
                 self.disks[taker.index()].to_fetch.push(slice);
                 counts[giver.index()] -= 1;
                 counts[taker.index()] += 1;
@@ -61,7 +62,8 @@ impl Placement {
 
     /// By slice: where it will start once the `staying` workers have their urgent keys.
     fn likely_homes(&self, staying: &[WorkerId], workers: &Workers) -> Vec<Option<WorkerId>> {
-        let mut homes = Vec::from_iter(self.homes(0).iter().map(|home| home.filter(|&id| self.is_staying(id, workers))));
+        let mut homes =
+            Vec::from_iter(self.homes(0).iter().map(|home| home.filter(|&id| self.is_staying(id, workers))));
         for &id in staying {
             self.disks[id.index()].urgent.iter().for_each(|&slice| homes[slice as usize] = Some(id));
         }

@@ -17,6 +17,7 @@ use tutti_protocol::{JobId, KeySetId, SliceId};
 use tutti_records::{BatchId, Digest, StateTransition};
 
 use crate::event::Outbox;
+use crate::key_sets::KeySets;
 use crate::rounds::ProvingBatch;
 use crate::{Action, Failure, Outcome, Stats};
 
@@ -37,6 +38,8 @@ pub(super) struct Batch {
     /// `None` until the ledger holds the batch.
     pub saved: Option<Saved>,
     pub stage: Stage,
+    /// Whether its own queue would start it now. It still waits while too many batches of other queues are ahead of it.
+    pub is_ready: bool,
 }
 
 /// What the ledger has recorded about a batch.
@@ -77,6 +80,29 @@ impl Batch {
 
     pub fn proving_mut(&mut self) -> Option<&mut ProvingBatch> {
         if let Stage::Proving(batch) = &mut self.stage { Some(batch) } else { None }
+    }
+
+    /// How many slices it has, if it is being proven or is ready to be. An open batch may come to have all of its keys'.
+    pub fn slices(&self, sets: &KeySets) -> Option<usize> {
+        match &self.stage {
+            Stage::Proving(batch) => Some(batch.slices.len()),
+            Stage::Loaded(_) if self.is_ready && self.is_open() => Some(sets[self.set].slices as usize),
+            Stage::Loaded(inputs) if self.is_ready => inputs.last().map(|&(slice, _)| slice as usize + 1),
+            _ => None,
+        }
+    }
+
+    /// Begins its rounds, if it is ready.
+    pub fn start(&mut self, sets: &KeySets, now: Duration) {
+        let (id, is_ready) = (self.id(), std::mem::take(&mut self.is_ready));
+        let (Stage::Loaded(inputs), true) = (&mut self.stage, is_ready) else { return };
+        let mut proving =
+            ProvingBatch::new(self.job, id, &sets[self.set].keys, &sets.costs_in_use(self.set).workload, now);
+        proving.on_inputs(std::mem::take(inputs));
+        if !self.is_open() {
+            proving.on_sealed(self.named_id, now);
+        }
+        self.stage = Stage::Proving(Box::new(proving));
     }
 
     pub fn is_open(&self) -> bool {

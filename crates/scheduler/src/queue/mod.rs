@@ -115,6 +115,11 @@ impl Queue {
         self.batches.first().map(|batch| batch.job)
     }
 
+    /// Whether that batch waits to start, behind those of other queues.
+    pub fn is_held_back(&self) -> bool {
+        self.batches.first().is_some_and(|batch| batch.is_ready && !batch.has_ended())
+    }
+
     pub fn last_accepted(&self) -> BatchId {
         self.batches.iter().rev().find_map(Batch::id).unwrap_or(self.last_published)
     }
@@ -201,6 +206,7 @@ impl Queue {
             named_id: None,
             saved: None,
             stage: Stage::Loaded(Vec::new()),
+            is_ready: false,
         });
         replaced
     }
@@ -255,6 +261,7 @@ impl Queue {
                     named_id: None,
                     saved: None,
                     stage: Stage::Waiting,
+                    is_ready: false,
                 }
             }
         };
@@ -295,7 +302,7 @@ impl Queue {
         self.core_time += proving.core_time;
         let is_proven = matches!(outcome, Outcome::Proof(_));
         if is_proven {
-            self.history.on_proof(proving, now);
+            self.history.on_proof(proving, batch.sealed_at.unwrap_or(now), now);
         }
         batch.stage = Stage::Ended { outcome, stats: stats.into(), is_publishing: false };
         self.reservation.on_ended(is_proven, now);
@@ -338,8 +345,8 @@ impl Queue {
         }
     }
 
-    /// Loads the first few batches and keeps the rest out of memory. With `may_start`, starts those whose turn it is.
-    fn advance(&mut self, may_start: bool, at_once: usize, sets: &KeySets, now: Duration, out: &mut Outbox) {
+    /// Loads the first few batches and keeps the rest out of memory. With `may_start`, marks those whose turn it is as ready.
+    fn advance(&mut self, may_start: bool, at_once: usize, sets: &KeySets, out: &mut Outbox) {
         let unfinished = self.unfinished();
         // A batch's *place* is the number of unfinished batches ahead of it. Those in the first `at_once` places are
         // proven, and the next one is loaded. An ended batch stays in memory until it is published, so to bound the
@@ -355,16 +362,11 @@ impl Queue {
             let (job, set, id, is_open) = (batch.job, batch.set, batch.id(), batch.is_open());
             // The tasks that need no challenge need no id either, so a batch can start before it is saved.
             let has_turn = have_earlier_started && if is_open { open_turns > 0 } else { place < at_once };
+            batch.is_ready = false;
             match (&mut batch.stage, id, sets.costs(set)) {
-                (Stage::Loaded(inputs), _, Some(costs)) if has_turn && !inputs.is_empty() => {
-                    let mut proving = ProvingBatch::new(job, id, &sets[set].keys, &costs.workload, now);
-                    proving.on_inputs(std::mem::take(inputs));
-                    if is_open {
-                        open_turns -= 1;
-                    } else {
-                        proving.on_sealed(batch.named_id, now);
-                    }
-                    batch.stage = Stage::Proving(Box::new(proving));
+                (Stage::Loaded(inputs), _, Some(_)) if has_turn && !inputs.is_empty() => {
+                    open_turns -= usize::from(is_open);
+                    batch.is_ready = true;
                 }
                 (Stage::Loaded(_), ..) if place > at_once && !is_open => {
                     batch.stage = Stage::Waiting;
@@ -376,7 +378,7 @@ impl Queue {
                 }
                 _ => {}
             }
-            have_earlier_started &= is_open || batch.proving().is_some();
+            have_earlier_started &= is_open || batch.is_ready || batch.proving().is_some();
         }
     }
 

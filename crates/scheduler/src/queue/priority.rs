@@ -2,6 +2,7 @@
 //!
 //! A proof uses every machine, so the fleet acts as one processor. Once in each cadence, a queue's oldest batch is given
 //! a due time, and such batches go before all others. So a queue that sends more than it reserved delays only itself.
+//! A background queue reserves nothing, until the others' reservations have overloaded the fleet for a whole cadence of its own.
 
 use std::time::Duration;
 
@@ -105,21 +106,24 @@ impl Claim {
 }
 
 impl Queue {
-    /// The claim of the batch that holds the reservation, once that is being proven.
+    /// The claim of the batch that holds the reservation, once that is being proven or is ready to be.
     pub(super) fn claim(&self, sets: &KeySets) -> Option<Claim> {
         let Holder { job, due_at, .. } = self.reservation.holder?;
-        let batch = self.proving().find(|batch| batch.job == job)?;
+        let batch = self.batches.iter().find(|batch| batch.job == job)?;
         let costs = sets.costs(batch.set)?;
-        let size = costs.batch(batch.slices.len()) * costs.workload.msm_points;
-        Some(Claim { job, due_at, deadline: self.settings.deadline?, size })
+        let size = costs.batch(batch.slices(sets)?) * costs.workload.msm_points;
+        Some(Claim { job, due_at, deadline: self.settings.deadline.unwrap_or(self.settings.cadence), size })
     }
 
     /// Takes the due time from a batch that has ended or has overrun, and gives one to the oldest if a cadence has passed.
-    pub(super) fn renew_reservation(&mut self, sets: &KeySets, now: Duration) {
-        let Reservation { renews_at, holder, .. } = &mut self.reservation;
-        let (Some(deadline), Some(oldest)) =
-            (self.settings.deadline, self.batches.iter().find(|it| !it.has_ended() && !it.is_open()))
-        else {
+    /// Since `overloaded_since`, if ever, some batch with a due time has been late at every moment.
+    pub(super) fn renew_reservation(&mut self, sets: &KeySets, overloaded_since: Option<Duration>, now: Duration) {
+        let Reservation { renews_at, holder, last_served_at, .. } = &mut self.reservation;
+        let oldest = self.batches.iter().find(|it| !it.has_ended() && !it.is_open());
+        let starved_since = overloaded_since.zip(oldest).map(|(since, it)| it.sealed_at.unwrap_or(now).max(since));
+        let is_starved = starved_since.is_some_and(|since| now >= since.max(*last_served_at) + self.settings.cadence);
+        let deadline = self.settings.deadline.or(is_starved.then_some(self.settings.cadence));
+        let (Some(deadline), Some(oldest)) = (deadline, oldest) else {
             *holder = None;
             return;
         };
@@ -139,15 +143,21 @@ impl Queue {
         }
     }
 
-    /// The batches whose runs workers should keep, each with its urgency. Once batches `may_start`, one that has not
+    /// Whether a batch that has a due time, and waits only for workers, is late.
+    pub(super) fn is_overloaded(&self, now: Duration) -> bool {
+        let holder = self.reservation.holder.and_then(|it| self.batches.iter().find(|batch| batch.job == it.job));
+        self.is_late(now) && holder.is_some_and(|it| it.proving().map_or(it.is_ready, |proving| !proving.is_blocked()))
+    }
+
+    /// The batches that workers have or could get, each with its urgency. Once batches `may_start`, one that is not ready to
     /// is blocked: workers may still have orders for it from an earlier leader, and its keys or its body may be missing.
     pub(super) fn urgencies(&self, may_start: bool, now: Duration) -> impl Iterator<Item = (Urgency, JobId)> {
         let mut unfinished = 0;
         self.batches.iter().filter(|batch| !batch.has_failed()).filter_map(move |batch| {
             let turn = Turn { place_in_queue: unfinished, last_served_at: self.reservation.last_served_at };
             unfinished += usize::from(!batch.has_ended());
-            // Each change in the list goes to every worker, and most uploads of a flood are never started.
-            let may_have_runs = batch.saved.is_some() || batch.proving().is_some();
+            // Most uploads of a flood are never started.
+            let may_have_runs = batch.saved.is_some() || batch.proving().is_some() || batch.is_ready;
             may_have_runs.then(|| (self.urgency(batch, turn, may_start, now), batch.job))
         })
     }
@@ -159,7 +169,9 @@ impl Queue {
         match self.reservation.holder {
             // It wants no more work, so its place does not matter. Keeping it first spares the workers a new order.
             _ if batch.has_ended() => Urgency::Due(Duration::ZERO),
-            _ if batch.proving().map_or(may_start, |proving| proving.is_blocked()) => Urgency::Blocked(turn),
+            _ if batch.proving().map_or(may_start && !batch.is_ready, |proving| proving.is_blocked()) => {
+                Urgency::Blocked(turn)
+            }
             _ if batch.is_open() && self.reservation.batches_wasted > BATCHES_WASTED_MAX => Urgency::Blocked(turn),
             Some(holder) if holder.job == batch.job => Urgency::Due(holder.due_at),
             _ if has_deadline && batch.is_open() && is_next_to_reserve => Urgency::Open(batch.opened_at),

@@ -14,6 +14,9 @@ use crate::event::Outbox;
 use crate::key_sets::KeySets;
 use crate::rounds::ProvingBatch;
 
+/// However large the batches are, so many may be in progress. That is enough to fill the gaps between their rounds.
+const BATCHES_AHEAD_MIN: usize = 8;
+
 #[derive(Debug, Default)]
 pub(crate) struct Queues {
     /// The queue that was added first comes first.
@@ -23,6 +26,8 @@ pub(crate) struct Queues {
     /// The batches that were forgotten in the middle of their save, as their queue or their keys left the service. If
     /// those come back in time the save succeeds, so each keeps its place in the backlog until its save has ended.
     forgotten_saves: Vec<(QueueName, JobId)>,
+    /// Since when some queue has been [overloaded](Queue::is_overloaded) at every moment.
+    overloaded_since: Option<Duration>,
 }
 
 impl Queues {
@@ -126,13 +131,14 @@ impl Queues {
         }
     }
 
-    /// Moves every queue on as far as it can go, and puts the batches in order. With `may_start`, batches start.
-    pub fn advance(&mut self, may_start: bool, sets: &KeySets, config: &Config, now: Duration, out: &mut Outbox) {
-        let mut ranked = Vec::new();
+    /// Moves every queue on as far as it can go, and puts the batches in order. Batches start once the fleet's `cores`
+    /// are given.
+    pub fn advance(&mut self, cores: Option<u32>, sets: &KeySets, config: &Config, now: Duration, out: &mut Outbox) {
+        let (mut ranked, may_start) = (Vec::new(), cores.is_some());
         for (index, queue) in self.list.iter_mut().enumerate() {
-            queue.advance(may_start, config.tuning.batches_at_once, sets, now, out);
+            queue.advance(may_start, config.tuning.batches_at_once, sets, out);
             queue.publish(now, out);
-            queue.renew_reservation(sets, now);
+            queue.renew_reservation(sets, self.overloaded_since, now);
             ranked.extend(queue.urgencies(may_start, now).map(|(urgency, job)| (urgency, index, job)));
         }
         ranked.sort_by_key(|&(urgency, ..)| urgency);
@@ -146,6 +152,33 @@ impl Queues {
             ranked[place - passed..=place].rotate_right(1);
         }
         self.order = ranked.into_iter().map(|(_, index, job)| (index, job)).collect();
+        self.start_batches(
+            (cores.unwrap_or(0) as usize).saturating_mul(config.tuning.slices_ahead_per_core),
+            sets,
+            now,
+        );
+        let is_overloaded = self.list.iter().any(|queue| queue.is_overloaded(now));
+        self.overloaded_since = is_overloaded.then(|| self.overloaded_since.unwrap_or(now));
+    }
+
+    /// Starts each ready batch, unless those ahead of it have `slices_max` slices between them. It would get no core, and would
+    /// only cost the leader and the workers time and memory. A sealed batch waits for no open one, which may never be sealed.
+    fn start_batches(&mut self, slices_max: usize, sets: &KeySets, now: Duration) {
+        // The batches and the slices that are ahead of a sealed batch, and of an open one.
+        let mut ahead = [(0, 0); 2];
+        self.order.retain(|&(index, job)| {
+            let batch = self.list[index].batches.iter_mut().find(|batch| batch.job == job).expect("it was just ranked");
+            let (batches, slices) = ahead[usize::from(batch.is_open())];
+            if batches < BATCHES_AHEAD_MIN || slices < slices_max {
+                batch.start(sets, now);
+            }
+            if let Some(proving) = batch.proving().filter(|proving| !proving.is_blocked()) {
+                for (batches, slices) in &mut ahead[usize::from(proving.is_open)..] {
+                    (*batches, *slices) = (*batches + 1, *slices + proving.slices.len());
+                }
+            }
+            batch.saved.is_some() || batch.proving().is_some()
+        });
     }
 
     pub fn of_mut(&mut self, job: JobId) -> Option<&mut Queue> {

@@ -15,6 +15,9 @@ use crate::{Refused, Shortage};
 /// The longest `Retry-After` for a shortage of workers, so that a client learns of their return within this time.
 const HINT_MAX: Duration = Duration::from_secs(30);
 
+/// The next proof is taken to need this many times as long as the recent ones, so that few clients are refused twice.
+const HINT_MARGIN: f32 = 1.25;
+
 /// For this long after a term starts, or after a new worker joins, the leader assumes that the missing workers are
 /// still connecting. A refusal then says so, instead of asking for more workers.
 const CONNECTING_TIME: Duration = Duration::from_secs(10);
@@ -36,7 +39,7 @@ pub(crate) struct History {
     pub sealed_at: Option<Duration>,
     /// When the last proof ended.
     proven_at: Duration,
-    /// How long the last few proofs took. Each is timed from its start, or from the end of the proof before it if that
+    /// How long the last few proofs took. Each is timed from its seal, or from the end of the proof before it if that
     /// was later.
     proof_times: [Duration; 4],
     /// The share of the last proof's work that was done before its seal. It is near 0 for a whole upload.
@@ -45,12 +48,17 @@ pub(crate) struct History {
 }
 
 impl History {
-    pub fn on_proof(&mut self, batch: &ProvingBatch, now: Duration) {
+    pub fn on_proof(&mut self, batch: &ProvingBatch, sealed_at: Duration, now: Duration) {
         self.early_share = (batch.stats.work_before_seal / batch.stats.work.max(1.0)) as f32;
         self.sizes.push(batch.set, batch.slices.len() as u32, now);
         self.proof_times.rotate_right(1);
-        self.proof_times[0] = now.saturating_sub(batch.started_at.max(self.proven_at));
+        self.proof_times[0] = now.saturating_sub(self.turn_began_at(sealed_at, Some(batch), now));
         self.proven_at = now;
+    }
+
+    /// Since when a batch has been its queue's next to be proven. An earlier leader's time does not count.
+    fn turn_began_at(&self, sealed_at: Duration, batch: Option<&ProvingBatch>, now: Duration) -> Duration {
+        if self.proven_at.is_zero() { batch.map_or(now, |it| it.started_at) } else { sealed_at.max(self.proven_at) }
     }
 
     pub fn has_proof_within(&self, time: Duration, now: Duration) -> bool {
@@ -84,8 +92,7 @@ impl Survey<'_> {
         let (alive, needed) = (self.counted(set), self.workers_needed_at(queue, size));
         let slices = if needed == 0 { 0 } else { self.unserved_slices(set, size) };
         let batches = self.queues.places_taken(queue) as u32;
-        let are_some_to_come =
-            self.workers.len() < self.config.workers_expected as usize || self.is_any_arriving(set);
+        let are_some_to_come = self.workers.len() < self.config.workers_expected as usize || self.is_any_arriving(set);
         let is_new = are_some_to_come && self.now < self.last_newcomer_at.max(self.keys_changed_at) + CONNECTING_TIME;
         let (why, wait) = if is_new && (alive < needed || slices > 0) {
             (Shortage::Connecting { alive, needed }, Duration::ZERO)
@@ -215,11 +222,16 @@ impl Survey<'_> {
     /// The time until a place in the backlog is free, going by the last few proofs.
     fn wait_for_outcome(&self, queue: &Queue) -> Duration {
         let history = &queue.history;
-        let since = queue.proving_sealed().next().map_or(self.now, |batch| batch.started_at.max(history.proven_at));
-        // Go by the quickest proof: one that stalled says little of the next, and a client that comes back too soon is
-        // only refused again.
-        let quickest = history.proof_times.into_iter().filter(|time| !time.is_zero()).min().unwrap_or_default();
-        (since + quickest).saturating_sub(self.now)
+        let sealed_at = self.now - queue.oldest_wait(self.now);
+        let waited = self.now.saturating_sub(history.turn_began_at(sealed_at, queue.proving_sealed().next(), self.now));
+        // A client that comes back a little late leaves no worker idle, since the backlog is full. But one proof that stalled
+        // says little of the next.
+        let mut times = Vec::from_iter(history.proof_times.into_iter().filter(|time| !time.is_zero()));
+        times.sort_unstable();
+        let second_longest = times.iter().rev().take(2).next_back().copied().unwrap_or_default();
+        // The longer a proof is overdue, the longer it is likely to be.
+        let if_overdue = waited.mul_f32(self.config.tuning.hint_share_of_shortage).min(HINT_MAX);
+        second_longest.mul_f32(HINT_MARGIN).saturating_sub(waited).max(if_overdue)
     }
 }
 

@@ -227,12 +227,19 @@ impl Survey<'_> {
         };
         let (cadence, deadline) = (settings.cadence.as_secs_f32(), settings.deadline?.as_secs_f32());
         let (batch_cost, slices) = (costs.batch(slices as usize), slices as f32);
-        let margin = if estimate == Estimate::Least { 1.0 } else { self.config.tuning.cadence_margin };
+        let (census, speeds, points) = (self.census(), self.speeds(keys.srs), costs.workload.msm_points);
+        let (alive, all_cores) = (census.alive as f32, census.cores as f32);
+        let spare = self.config.tuning.cadence_margin - 1.0;
+        let margin = 1.0
+            + match estimate {
+                Estimate::Least => 0.0,
+                // Half of the margin is for imbalance. A machine's idle cores help its last tasks, so its proofs' time includes most of that.
+                Estimate::Wanted { .. } => spare * (1.0 + alive / all_cores) / 2.0,
+                Estimate::Enough | Estimate::EnoughWhenFull => spare,
+            };
         // A fleet that is enough holds the keys of the largest size too, so only a part of a worker's are in this batch.
         let keys_in_use = if estimate == Estimate::Least { 1.0 } else { slices / costs.slices() as f32 };
         let keys_per_core_max = self.config.keys_per_core_max(costs.slices()) as f32 * keys_in_use;
-        let (census, speeds, points) = (self.census(), self.speeds(keys.srs), costs.workload.msm_points);
-        let (alive, all_cores) = (census.alive as f32, census.cores as f32);
         let (cost_per_second, core_pace) = match proven_pace {
             Some(pace) => (all_cores / pace, pace),
             None => (speeds.points_per_second / points, speeds.mean_pace * points),
@@ -307,7 +314,8 @@ impl Survey<'_> {
         let (place, mut before) = (self.place_of(queue), self.least_before.borrow_mut());
         while before.len() <= place {
             let with_last = |sum: &Cadences| {
-                self.measured_demand(&self.queues.list[before.len() - 1], Estimate::Least).map_or(*sum, |it| sum.with(&it))
+                self.measured_demand(&self.queues.list[before.len() - 1], Estimate::Least)
+                    .map_or(*sum, |it| sum.with(&it))
             };
             let next = before.last().map(with_last).unwrap_or_default();
             before.push(next);

@@ -111,7 +111,8 @@ impl Survey<'_> {
     pub(super) fn coverage(&self, set: KeySetId) -> Rc<Coverage> {
         let placement = self.key_sets.placement_of(set);
         self.coverages.get((placement.srs, self.lacking(set).next().map(|_| set)), || {
-            let counts = Vec::from_iter(self.workers.iter().map(|it| it.counts_for_admission(self.now) && it.is_able(set)));
+            let counts =
+                Vec::from_iter(self.workers.iter().map(|it| it.counts_for_admission(self.now) && it.is_able(set)));
             let is_live = Vec::from_iter(self.workers.iter().map(|it| it.is_alive() && it.is_able(set)));
             let willing = self.workers.ids().filter(|&id| !self.workers[id].is_unable(set));
             let mut coverage = Coverage {

@@ -34,6 +34,8 @@ pub(super) struct Scaling {
     followed: Option<(Duration, u32)>,
     record: Option<LoadRecord>,
     recorded_at: Duration,
+    /// How many sets of keys had a measured pace when the number was last updated.
+    sets_measured: usize,
     /// What an earlier leader measured: the seconds that one core takes for a full batch.
     inherited_seconds: BTreeMap<KeySetId, f32>,
 }
@@ -59,6 +61,7 @@ impl Scheduler {
             queue.history.early_share = load.early_share;
         }
         self.scaling.wanted.follow(record.workers_wanted, Duration::ZERO, self.now);
+        self.scaling.sets_measured = self.scaling.inherited_seconds.len();
         self.scaling.followed = record.followed;
         self.scaling.record = Some(record);
         self.scaling.recorded_at = self.now;
@@ -69,6 +72,10 @@ impl Scheduler {
             self.scaling.followed = Some((self.now, self.workers_wanted()));
         }
         let Some(need) = self.survey().workers_for_now() else { return };
+        let measured = self.key_sets.list.iter().filter(|set| self.batch_seconds(set).is_some()).count();
+        if std::mem::replace(&mut self.scaling.sets_measured, measured) < measured {
+            self.scaling.wanted.forget_needs();
+        }
         let cadences = self.queues.iter().map(|queue| queue.settings.cadence * WINDOW_CADENCES);
         let workers_wanted = self.scaling.wanted.follow(need, cadences.fold(WINDOW_MAX, Duration::min), self.now);
         let numbers = |wanted, followed: Option<(Duration, u32)>| (wanted, followed.map(|(_, wanted)| wanted));
@@ -80,6 +87,12 @@ impl Scheduler {
             self.scaling.record = Some(LoadRecord { workers_wanted, followed: self.scaling.followed, queues });
             self.scaling.recorded_at = self.now;
         }
+    }
+
+    /// The seconds that one core takes for a full batch, by this leader's proofs or else by an earlier leader's.
+    fn batch_seconds(&self, set: &KeySet) -> Option<f32> {
+        let inherited = || self.scaling.inherited_seconds.get(&set.keys.id()).copied();
+        set.costs.as_ref().and_then(|costs| costs.batch_seconds()).or_else(inherited)
     }
 
     /// One more than the floor of admission, so that losing one machine has nothing refused.
@@ -154,7 +167,8 @@ impl Survey<'_> {
         let slices = self.peak_slices(queue).unwrap_or(u32::MAX).min(costs.slices());
         let deadline = queue.settings.deadline.unwrap_or(queue.settings.cadence);
         let settings = Settings { deadline: Some(deadline), ..queue.settings };
-        let estimate = Estimate::Wanted { pace: self.point_pace(set).unwrap_or(usual_pace) * costs.workload.msm_points };
+        let estimate =
+            Estimate::Wanted { pace: self.point_pace(set).unwrap_or(usual_pace) * costs.workload.msm_points };
         let demand = self.demand(&settings, &set.keys, costs, slices, estimate)?;
         Some(Demand { early_share: queue.history.early_share, ..demand })
     }
@@ -163,12 +177,6 @@ impl Survey<'_> {
     fn point_pace(&self, set: &KeySet) -> Option<f32> {
         let costs = set.costs.as_ref()?;
         Some(self.batch_seconds(set)? / costs.whole_batch() / costs.workload.msm_points)
-    }
-
-    /// The seconds that one core takes for a full batch, by this leader's proofs or else by an earlier leader's.
-    fn batch_seconds(&self, set: &KeySet) -> Option<f32> {
-        let inherited = || self.scaling.inherited_seconds.get(&set.keys.id()).copied();
-        set.costs.as_ref().and_then(|costs| costs.batch_seconds()).or_else(inherited)
     }
 
     fn peak_slices(&self, queue: &Queue) -> Option<u32> {

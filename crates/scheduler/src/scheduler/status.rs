@@ -126,7 +126,7 @@ impl Survey<'_> {
     /// The queues that could make progress, but for those whose oldest batch wants workers that a more urgent one has.
     pub fn unhindered_queues(&self) -> Vec<QueueName> {
         let behind = BTreeSet::from_iter(self.queues.proving().filter(|it| !it.is_blocked()).map(|it| it.job).skip(1));
-        let gives_way = |queue: &Queue| queue.oldest().is_some_and(|job| behind.contains(&job));
+        let gives_way = |queue: &Queue| queue.is_held_back() || queue.oldest().is_some_and(|job| behind.contains(&job));
         let unhindered = self.queues.iter().filter(|queue| self.could_move(queue) && !gives_way(queue));
         unhindered.map(|queue| queue.name().clone()).collect()
     }
