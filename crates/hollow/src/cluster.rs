@@ -6,6 +6,7 @@ use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use procfs::process::Process;
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
 use tutti::{LAUNCHER_VARIABLE, Port};
@@ -76,11 +77,6 @@ impl Cluster {
         Ok(Client::new(urls, &credentials::admin_token(&self.credentials())?, None)?)
     }
 
-    pub async fn add_queue(&self, name: &str) -> Result<()> {
-        let cluster = format!("--url={} --token-file=credentials/token", self.apis.join(","));
-        self.run(&format!("queue add {name} --keys-folder=first --force {cluster}")).await
-    }
-
     /// The place of the coordinator of this name.
     pub fn place_of(&self, name: &str) -> Result<usize> {
         Ok(name.strip_prefix("coordinator-").context("no coordinator has that name")?.parse()?)
@@ -99,7 +95,7 @@ impl Cluster {
 
     /// What the other coordinators have written to their mirrors and to the archive.
     pub fn bytes_stored_beside(&self, coordinator: usize) -> Result<u64> {
-        let stored = |k| Ok(procfs::process::Process::new(self.pid(k)?)?.io()?.write_bytes);
+        let stored = |k| Ok(Process::new(self.pid(k)?)?.io()?.write_bytes);
         (0..self.coordinators.len()).filter(|&k| k != coordinator).map(stored).sum()
     }
 
@@ -110,6 +106,23 @@ impl Cluster {
     /// The CPU time of all the coordinators, without that of their executors.
     pub fn cpu(&self) -> Result<Duration> {
         self.coordinators.iter().map(|child| cpu_of(child.id().context("a coordinator has ended")?)).sum()
+    }
+
+    /// The part of that which their schedulers' threads have used.
+    pub fn scheduler_cpu(&self) -> Result<Duration> {
+        let mut ticks = 0;
+        for k in 0..self.coordinators.len() {
+            // A thread may end while it is read.
+            let threads = Process::new(self.pid(k)?)?.tasks()?.filter_map(|task| task.ok()?.stat().ok());
+            ticks += threads.filter(|stat| stat.comm == "scheduler").map(|stat| stat.utime + stat.stime).sum::<u64>();
+        }
+        Ok(Duration::from_secs(ticks) / procfs::ticks_per_second() as u32)
+    }
+
+    /// The most memory that a coordinator has held, without that of its executors.
+    pub fn memory_peak_mib(&self) -> Result<u64> {
+        let kib = |k| Ok(Process::new(self.pid(k)?)?.status()?.vmhwm.unwrap_or(0));
+        Ok((0..self.coordinators.len()).map(kib).collect::<Result<Vec<u64>>>()?.into_iter().max().unwrap_or(0) >> 10)
     }
 
     /// How often a leader has given a worker up. No worker ever fails here, so each alarm is false.
@@ -149,6 +162,6 @@ impl Cluster {
 
 /// The CPU time that a process has used.
 pub fn cpu_of(pid: u32) -> Result<Duration> {
-    let stat = procfs::process::Process::new(pid as i32)?.stat()?;
+    let stat = Process::new(pid as i32)?.stat()?;
     Ok(Duration::from_secs(stat.utime + stat.stime) / procfs::ticks_per_second() as u32)
 }

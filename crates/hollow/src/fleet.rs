@@ -1,5 +1,6 @@
 //! Hollow workers: a real worker's links and agenda, with a sleep for each task and no disk.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
@@ -8,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 use bytes::Bytes;
 use tokio::time::{Instant, sleep_until};
-use tutti_protocol::{Hello, RELEASE, TaskId, Usage};
+use tutti_protocol::{Hello, RELEASE, SrsId, TaskId, Usage};
 use tutti_prover::{Bn254, Task};
 use tutti_scheduler::{Agenda, Machine, TaskResult, Work};
 use tutti_worker::SharedAgenda;
@@ -24,9 +25,9 @@ const JITTER: f64 = 0.05;
 const RUNS_MAX: usize = 4096;
 const DISK_BYTES: u64 = 1 << 44;
 
-/// What one batch would take if the leader and the network took no time, and the balance were perfect.
-pub fn arithmetic(options: &Options) -> Duration {
-    let slices_a_core = f64::from(options.slices) / f64::from(options.workers) / f64::from(options.cores);
+/// What so many slices would take if the leader and the network took no time, and the balance were perfect.
+pub fn arithmetic(options: &Options, slices: u32) -> Duration {
+    let slices_a_core = f64::from(slices) / f64::from(options.workers) / f64::from(options.cores);
     let slice_msms: f32 = Task::ALL.map(Task::cost_msms::<Bn254>).iter().sum();
     let msm = Duration::from_millis(options.msm_ms.into());
     msm.mul_f32(slice_msms).mul_f64(slices_a_core.max(slices_a_core.powf(SPEED_UP_EXPONENT)))
@@ -38,7 +39,7 @@ pub fn start(
     rows: usize,
     coordinators: &[String],
     credentials: &Path,
-    replies: Replies,
+    replies: BTreeMap<SrsId, Replies>,
 ) -> Result<()> {
     let (replies, msm) = (Arc::new(replies), Duration::from_millis(options.msm_ms.into()));
     let point_ns = (msm / rows as u32).as_nanos().max(1) as u32;
@@ -58,7 +59,7 @@ pub fn start(
             let agenda = Agenda::new(machine, rand::random(), []);
             let shared = tutti_worker::link(agenda, hello, coordinators, credentials)?;
             tokio::spawn(open_sets(shared.clone()));
-            tokio::spawn(fetch_keys(shared.clone()));
+            replies.keys().for_each(|&srs| _ = tokio::spawn(fetch_keys(shared.clone(), srs)));
             tokio::spawn(run_tasks(shared, options.cores, msm, replies.clone()));
         }
         let serve = move || runtime.block_on(std::future::pending::<()>());
@@ -76,10 +77,9 @@ async fn open_sets(shared: Arc<SharedAgenda>) -> Infallible {
     }
 }
 
-async fn fetch_keys(shared: Arc<SharedAgenda>) -> Infallible {
+async fn fetch_keys(shared: Arc<SharedAgenda>, srs: SrsId) -> Infallible {
     loop {
-        // Every queue has the same keys.
-        let key = shared.until(|agenda| agenda.next_fetch(agenda.key_sets()?.first()?.srs, u32::MAX)).await;
+        let key = shared.until(|agenda| agenda.next_fetch(srs, u32::MAX)).await;
         shared.update(|agenda, reports| agenda.on_key_fetched(key, reports));
     }
 }
@@ -105,7 +105,7 @@ impl<S> Sleeping<S> {
     }
 }
 
-async fn run_tasks(shared: Arc<SharedAgenda>, cores: u32, msm: Duration, replies: Arc<Replies>) -> Infallible {
+async fn run_tasks(shared: Arc<SharedAgenda>, cores: u32, msm: Duration, replies: Arc<BTreeMap<SrsId, Replies>>) -> Infallible {
     let (mut tasks, mut counted_until) = (Vec::<Sleeping<_>>::new(), Instant::now());
     loop {
         let even_share = f64::from(cores) / tasks.len().max(1) as f64;
@@ -131,7 +131,7 @@ async fn run_tasks(shared: Arc<SharedAgenda>, cores: u32, msm: Duration, replies
             let task = Task::ALL[work.task.index()];
             let left =
                 msm.mul_f32(task.cost_msms::<Bn254>()).as_secs_f64() * rand::random_range(1.0 - JITTER..1.0 + JITTER);
-            let reply = replies.of(work.run.slice, task, &work.input, &work.challenges);
+            let reply = replies[&work.key.srs].of(work.run.slice, task, &work.input, &work.challenges);
             work.state = Some(Box::new(()));
             tasks.push(Sleeping { work, reply, left, core_time: Duration::ZERO });
         }

@@ -45,7 +45,16 @@ struct Options {
     /// How many queues send a batch at once
     #[arg(long, value_name = "N", default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     queues: u32,
-    /// How many times they do so, after one batch to warm up
+    /// How many more queues do so, with batches of 96 slices and keys of their own
+    #[arg(long, value_name = "N", default_value_t = 0, conflicts_with_all = ["real_workers", "fill_time"])]
+    small_queues: u32,
+    /// How many more queues never send a batch
+    #[arg(long, value_name = "N", default_value_t = 0)]
+    idle_queues: u32,
+    /// Read every queue's status without pause, during the trials
+    #[arg(long)]
+    read_status: bool,
+    /// How many times the queues send a batch, after one batch to warm up
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u32).range(1..))]
     trials: u32,
     /// Run three coordinators, and kill the leader in one more trial

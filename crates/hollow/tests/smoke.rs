@@ -6,7 +6,8 @@ use std::process::Command;
 #[test]
 fn hollow_workers_replies_add_up_to_valid_proofs() {
     let flags = "--slices=6 --workers=3 --cores=2 --msm-ms=2 --queues=2 --trials=1 --threads=1 --patience=300";
-    let output = Command::new(env!("CARGO_BIN_EXE_tutti-hollow")).args(flags.split(' ')).output().unwrap();
+    let more = ["--small-queues=1", "--idle-queues=1", "--read-status"];
+    let output = Command::new(env!("CARGO_BIN_EXE_tutti-hollow")).args(flags.split(' ')).args(more).output().unwrap();
     assert!(output.status.success(), "{output:?}");
-    assert!(String::from_utf8_lossy(&output.stdout).contains("All 3 proofs verify."), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stdout).contains("All 6 proofs verify."), "{output:?}");
 }
