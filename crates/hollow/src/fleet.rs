@@ -105,7 +105,12 @@ impl<S> Sleeping<S> {
     }
 }
 
-async fn run_tasks(shared: Arc<SharedAgenda>, cores: u32, msm: Duration, replies: Arc<BTreeMap<SrsId, Replies>>) -> Infallible {
+async fn run_tasks(
+    shared: Arc<SharedAgenda>,
+    cores: u32,
+    msm: Duration,
+    replies: Arc<BTreeMap<SrsId, Replies>>,
+) -> Infallible {
     let (mut tasks, mut counted_until) = (Vec::<Sleeping<_>>::new(), Instant::now());
     loop {
         let even_share = f64::from(cores) / tasks.len().max(1) as f64;

@@ -142,7 +142,12 @@ fn circuit_for(options: &Options, slices: u32) -> Result<(Recipe, Generator)> {
 }
 
 /// Adds so many queues for each set of keys, and the idle ones. Returns all but those, once every worker holds its keys.
-async fn open_queues(cluster: &Cluster, kinds: &[(Rc<Keys>, u32)], idle: u32, patience: Duration) -> Result<Vec<Queue>> {
+async fn open_queues(
+    cluster: &Cluster,
+    kinds: &[(Rc<Keys>, u32)],
+    idle: u32,
+    patience: Duration,
+) -> Result<Vec<Queue>> {
     let client = &cluster.client()?.with_patience(patience);
     let until_ready = async |client: &Client| {
         while !client.status().await.is_ok_and(|status| status.ready) || !client.unready().await.is_empty() {
@@ -243,12 +248,17 @@ impl Bench<'_> {
         };
         let wait = began.elapsed().as_secs_f64();
         let (cpu, own_cpu) = (cluster.cpu()? - cpu, cpu_of(std::process::id())? - own_cpu);
-        let (alarms, scheduler_cpu) = (cluster.alarms()? - alarms, cluster.scheduler_cpu()?.saturating_sub(scheduler_cpu));
+        let (alarms, scheduler_cpu) =
+            (cluster.alarms()? - alarms, cluster.scheduler_cpu()?.saturating_sub(scheduler_cpu));
         let gave_up = || format!("gave up after {wait:.0} s, {cpu:.1?} of the leader's CPU and {alarms} false alarms");
         let (ended, ()) = ended.with_context(gave_up)?.with_context(gave_up)?;
 
         let saved = ended.iter().map(|it| it.saved_at - began).max().unwrap_or_default();
-        let stats = ended.into_iter().zip(&*queues).map(|(it, queue)| queue.keys.verify(it.batch)).collect::<Result<Vec<_>>>()?;
+        let stats = ended
+            .into_iter()
+            .zip(&*queues)
+            .map(|(it, queue)| queue.keys.verify(it.batch))
+            .collect::<Result<Vec<_>>>()?;
         let sum = |figure: fn(&Stats) -> f64| stats.iter().map(figure).sum::<f64>();
         let reported = sum(|it| it.proving.balanced_ms / 1e3);
         let ideal = fleet::arithmetic(self.options, queues.iter().map(|queue| queue.keys.slices).sum());
