@@ -16,14 +16,32 @@ type Name = Vec<String>;
 /// The most re-exports that a name is followed through.
 const REEXPORTS_MAX: usize = 8;
 
-/// The crates that are held to this. Most of the others still have a few modules whose types refer to each other.
-const CHECKED: [&str; 8] = ["coordinator", "import", "ledger", "members", "net", "records", "store", "tutti"];
+/// The libraries that are not yet held to this, since they still have modules whose types refer to each other.
+const EXEMPT: [&str; 12] = [
+    "ceremony",
+    "circom",
+    "circuit",
+    "client",
+    "files",
+    "kernels",
+    "payments",
+    "protocol",
+    "prover",
+    "scheduler",
+    "simulator",
+    "verifier",
+];
 
-/// Checks the crates in [`CHECKED`], which are in the folder `crates`.
+/// Checks each library in the folder `crates`, but for those in [`EXEMPT`].
 pub fn check(crates: &Path) -> Result<()> {
     let mut found = Vec::new();
-    for name in CHECKED {
-        let cycles = cycles(&read_crate(&crates.join(name).join("src"))?);
+    for entry in std::fs::read_dir(crates)? {
+        let name = entry?.file_name().to_string_lossy().into_owned();
+        let source = crates.join(&name).join("src");
+        if EXEMPT.contains(&name.as_str()) || !source.join("lib.rs").exists() {
+            continue;
+        }
+        let cycles = cycles(&read_crate(&source)?);
         found.extend(cycles.iter().map(|cycle| format!("  in {name}: {cycle}")));
     }
     ensure!(
