@@ -180,7 +180,7 @@ pub(crate) fn of_signature<F: PaymentField>(Signature { r8: [x, y], s }: Signatu
 }
 
 /// A struct that must be written as an object. Serde would take a list of its values too.
-pub(crate) struct Fields<T>(T);
+pub(crate) struct Fields<T>(pub T);
 
 impl<'de, T: Deserialize<'de>> Deserialize<'de> for Fields<T> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {

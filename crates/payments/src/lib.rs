@@ -77,6 +77,7 @@ pub use files::{
     read_operations, read_payments, rewind_file,
 };
 pub use json::{parse_operations, parse_payments};
+pub use overlay::Overlay;
 pub use pack::{PackError, Packer, Packing, Sealed};
 pub use packable::{BRIDGE_RECORDS_MAX, Escape, Packable, TOTAL_MAX, WHOLE_BALANCE, domain_of};
 pub use params::{Params, ParamsError};

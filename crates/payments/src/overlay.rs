@@ -9,16 +9,40 @@ use crate::{Funds, Invalid, Packable, State, Tally};
 /// Leaves, each with its index, in order.
 type Changes<F> = Vec<(u32, Leaf<F>)>;
 
-pub struct Overlay<'a, R: Packable> {
-    pub(crate) state: &'a State<R>,
+/// A state, and operations on top of it that no batch has yet. A mempool judges operations with this, by the very rules
+/// of a [`Packer`](crate::Packer): [`Overlay::check_signatures`] for many at once, and then [`Overlay::push`] for each.
+pub struct Overlay<R: Packable> {
+    pub(crate) state: State<R>,
     pub(crate) tally: Tally,
     /// By the leaf's index.
     changed: FxHashMap<u32, Leaf<R::Field>>,
 }
 
-impl<'a, R: Packable> Overlay<'a, R> {
-    pub(crate) fn new(state: &'a State<R>) -> Self {
-        Overlay { state, tally: state.tally, changed: FxHashMap::default() }
+impl<R: Packable> Overlay<R> {
+    /// It keeps a copy of the state, which costs next to nothing.
+    pub fn new(state: &State<R>) -> Self {
+        Overlay { state: state.clone(), tally: state.tally, changed: FxHashMap::default() }
+    }
+
+    /// What the state would count.
+    pub fn tally(&self) -> Tally {
+        self.tally
+    }
+
+    /// Checks each signature alone, against its sender's key here, on all threads.
+    pub fn check_signatures(&self, operations: &[R::Operation]) -> Vec<Result<(), Invalid>> {
+        let with_sender = |&operation| (operation, self.leaf(R::accounts(&operation)[0]).unwrap_or_default());
+        R::verify_all(self.state.domain, &Vec::from_iter(operations.iter().map(with_sender)))
+    }
+
+    /// Adds an operation, unless it breaks a rule of the circuit's or of the packer's. It does not check the signature.
+    /// It returns the operation with whatever its writer has left to the packer.
+    pub fn push(&mut self, operation: R::Operation) -> Result<R::Operation, Invalid> {
+        let operation = R::complete(operation, self);
+        self.check(&operation)?;
+        R::admit(&operation, self)?;
+        self.apply(&operation);
+        Ok(operation)
     }
 
     /// Has the state read some accounts, on all threads.
@@ -63,5 +87,31 @@ impl<'a, R: Packable> Overlay<'a, R> {
         let mut leaves = Vec::from_iter(self.changed);
         leaves.sort_unstable_by_key(|&(index, _)| index);
         (self.tally, leaves)
+    }
+}
+
+impl<R: Packable> State<R> {
+    /// Advances past operations whose signatures are known to be good, and makes no batch. If [`Overlay::push`] refuses
+    /// one, this gives its index and the reason, and the state is as it was.
+    pub fn apply(&mut self, operations: &[R::Operation]) -> Result<(), (usize, Invalid)> {
+        self.read_ahead(operations);
+        self.apply_each(operations, |overlay, &operation| overlay.push(operation))
+    }
+
+    /// `push` applies each item to an overlay, and says which operation that was.
+    pub(crate) fn apply_each<T>(
+        &mut self,
+        items: &[T],
+        push: impl Fn(&mut Overlay<R>, &T) -> Result<R::Operation, Invalid>,
+    ) -> Result<(), (usize, Invalid)> {
+        let mut overlay = Overlay::new(self);
+        let operations =
+            items.iter().enumerate().map(|(index, item)| push(&mut overlay, item).map_err(|why| (index, why)));
+        let operations = operations.collect::<Result<Vec<_>, _>>()?;
+        let ((tally, leaves), start) = (overlay.into_changes(), self.payments_hash());
+        let hash = || operations.iter().fold(start, |so_far, operation| R::hash(so_far, R::data(operation)));
+        let (payments_hash, ()) = rayon::join(hash, || self.set_leaves(&leaves));
+        self.set_end(tally, payments_hash);
+        Ok(())
     }
 }

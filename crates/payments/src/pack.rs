@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use ark_ff::PrimeField;
 use bytes::Bytes;
 use rayon::prelude::*;
+use serde::Deserialize;
 use tutti_circuit::batch::{Word, to_word};
 
 use crate::batch::{Notes, SECTION_PAYMENTS_MAX, Section, Writer, play};
@@ -65,8 +66,22 @@ impl Packing {
         Packing { per_slice: Some(self.per_slice.unwrap_or_else(|| payments_in_rows::<R::Field>(rows_log2))), ..self }
     }
 
-    /// Whatever the key, a batch's blobs must fit in one transaction.
-    pub(crate) fn slots_max(self) -> u32 {
+    /// How to pack for keys whose circuit has these [parameters](crate::Params), as a cluster's status gives them.
+    pub fn of_params(params: &serde_json::Value) -> serde_json::Result<Self> {
+        #[derive(Deserialize)]
+        struct Known {
+            capacity: Option<u32>,
+            per_slice: Option<u32>,
+            #[serde(default)]
+            blobs: bool,
+            cut: Option<Cut>,
+        }
+        let Known { capacity, per_slice, blobs, cut } = Known::deserialize(params)?;
+        Ok(Packing { unchecked: false, per_slice, capacity, blobs, cut })
+    }
+
+    /// The most payments in a batch. Whatever the key, its blobs must fit in one transaction.
+    pub fn slots_max(self) -> u32 {
         let any_key = if self.blobs { RECORDS_MAX } else { u32::MAX };
         self.capacity.unwrap_or(any_key).min(any_key)
     }

@@ -121,7 +121,9 @@ pub enum Invalid {
     TotalTooLarge { amount: u64, total: u128 },
     #[error("it is a request whose `to` is not its `from`, which no contract would settle")]
     RequestForAnother,
-    #[error("it is a sign-up, and its key is not in a bridge list beside the blobs")]
+    #[error("it is request number {number}, and the next in the contract's queue is number {expected}")]
+    RequestNumber { number: u32, expected: u32 },
+    #[error("it is a sign-up, and its key is neither in keys.json nor in a bridge list beside the blobs")]
     KeyUnknown,
     #[error("its record is of no kind")]
     NoRecord,

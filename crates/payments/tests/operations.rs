@@ -27,6 +27,14 @@ pub fn request(kind: Kind, account: u32, amount: u64) -> Operation {
     Operation { kind, from: account, to: account, amount, key, ..Operation::default() }
 }
 
+/// The same operations, with their requests numbered from `first` on.
+fn numbered(first: u32, operations: &[Operation]) -> Vec<Operation> {
+    let mut numbers = first..;
+    let number =
+        |&it: &Operation| if it.kind.is_signed() { it } else { Operation { nonce: numbers.next().unwrap(), ..it } };
+    operations.iter().map(number).collect()
+}
+
 pub fn signed(draft: Operation) -> Operation {
     Operation { signature: Signed::new((draft.from + 10).into(), draft.message(DOMAIN)).signature, ..draft }
 }
@@ -37,16 +45,19 @@ fn payment(from: u32, to: u32, amount: u64, fee: u32, nonce: u32) -> Operation {
 
 /// One of each kind, from the empty tree.
 fn story() -> Vec<Operation> {
-    vec![
-        request(Kind::SignUp, 1, 1000),
-        request(Kind::SignUp, 2, 0),
-        payment(1, 2, 300, 2, 0),
-        request(Kind::SignUp, 3, 5),
-        request(Kind::Deposit, 3, 40),
-        signed(Operation { fee: 1, nonce: 0, ..request(Kind::Withdrawal, 2, 100) }),
-        payment(3, 0, 7, 0, 0),
-        request(Kind::Exit, 1, WHOLE_BALANCE),
-    ]
+    numbered(
+        0,
+        &[
+            request(Kind::SignUp, 1, 1000),
+            request(Kind::SignUp, 2, 0),
+            payment(1, 2, 300, 2, 0),
+            request(Kind::SignUp, 3, 5),
+            request(Kind::Deposit, 3, 40),
+            signed(Operation { fee: 1, nonce: 0, ..request(Kind::Withdrawal, 2, 100) }),
+            payment(3, 0, 7, 0, 0),
+            request(Kind::Exit, 1, WHOLE_BALANCE),
+        ],
+    )
 }
 
 struct Folder(TempDir);
@@ -170,7 +181,7 @@ fn the_domain_is_95_bits_of_the_hash_of_the_chain_and_the_contract() {
 fn the_packer_refuses_what_would_hurt_a_stranger_or_could_not_be_settled() {
     let mut state = Rollup::empty(DOMAIN);
     state.pack(&[request(Kind::SignUp, 1, 100)], PACKING).unwrap();
-    let refusal = |operations: &[Operation]| state.clone().pack(operations, PACKING).err();
+    let refusal = |operations: &[Operation]| state.clone().pack(&numbered(1, operations), PACKING).err();
     let invalid = |index, why| Some(PackError::Invalid { index, why });
 
     assert_eq!(refusal(&[payment(1, 2, 1, 0, 0)]), invalid(0, Invalid::NoOwner { index: 2 }));
@@ -183,12 +194,16 @@ fn the_packer_refuses_what_would_hurt_a_stranger_or_could_not_be_settled() {
         assert_eq!(refusal(&[to_the_brim, payment(1, 1, 5, 1, 0), request(kind, 2, 11)]), invalid(2, too_much));
     }
 
-    let deposits = vec![request(Kind::Deposit, 1, 1); BRIDGE_RECORDS_MAX as usize - 1];
+    let deposits = numbered(1, &[request(Kind::Deposit, 1, 1); BRIDGE_RECORDS_MAX as usize + 1]);
+    let (deposits, last) = deposits.split_at(BRIDGE_RECORDS_MAX as usize - 1);
     let mut packer = state.packer(Packing { per_slice: Some(100), ..PACKING });
-    packer.extend(&deposits).unwrap();
-    assert_eq!(packer.extend(&deposits[..2]), Err(PackError::BridgeFull));
-    packer.extend(&[deposits[0], payment(1, 0, 612, 0, 0)]).unwrap();
-    assert_eq!(packer.push(request(Kind::Exit, 1, 0)), Err(PackError::BridgeFull));
+    packer.extend(deposits).unwrap();
+    assert_eq!(packer.extend(last), Err(PackError::BridgeFull));
+    packer.extend(&[last[0], payment(1, 0, 612, 0, 0)]).unwrap();
+    assert_eq!(
+        packer.push(Operation { nonce: last[1].nonce, ..request(Kind::Exit, 1, 0) }),
+        Err(PackError::BridgeFull)
+    );
     assert_eq!(packer.seal().blobs.unwrap().bridge().unwrap().list.len(), 512);
 }
 
@@ -223,7 +238,8 @@ fn a_rewind_undoes_keys_and_counts_and_tells_apart_batches_that_differ_only_in_a
     let mut ends = Vec::new();
     for key in [key(4), key(5)] {
         folder.pack(&story()[..3], "batch");
-        folder.pack(&[&story()[3..], &[Operation { key, ..request(Kind::SignUp, 900, 1) }]].concat(), "batch");
+        folder
+            .pack(&[&story()[3..], &[Operation { key, nonce: 5, ..request(Kind::SignUp, 900, 1) }]].concat(), "batch");
         ends.push(folder.load("state"));
         assert_eq!(rewind(Target::Oldest), Rollup::empty(DOMAIN));
     }
@@ -268,10 +284,57 @@ fn blobs_and_bridge_lists_rebuild_a_state_from_which_another_operator_goes_on() 
     assert!(rebuild_files(&folder.path("state"), None, &[], None).unwrap_err().to_string().contains("of `rollup`"));
 }
 
+/// A stranger has the blobs and the contract's events, and no bridge list.
+#[test]
+fn a_list_of_keys_stands_in_for_the_bridge_lists() {
+    let folder = Folder::new();
+    let end = end_of(&folder.pack(&story(), "1"));
+    fs::remove_file(folder.path("1.bridge")).unwrap();
+    let rebuild = |keys: &[(u32, u32)]| {
+        let line = |&(index, of): &(u32, u32)| {
+            format!(r#"{{"index": {index}, "key": "0x{}"}}"#, hex::encode(to_word(key(of))))
+        };
+        fs::write(folder.path("keys.json"), Vec::from_iter(keys.iter().map(line)).join("\r\n")).unwrap();
+        rebuild_rollup(&folder.path("rebuilt"), &[folder.path("1.blobs")], end).map_err(|error| error.to_string())
+    };
+    assert!(rebuild(&[(1, 1), (2, 2)]).unwrap_err().contains("keys.json"));
+    assert!(rebuild(&[(1, 2), (2, 1), (3, 3)]).unwrap_err().contains("not at --ends-at"));
+    assert_eq!(rebuild(&[(3, 9), (4, 4), (2, 2), (1, 1), (3, 3)]), Ok(end));
+}
+
+#[test]
+fn a_request_is_packed_once_and_in_its_turn() {
+    let folder = Folder::new();
+    folder.pack(&story(), "batch");
+    let pack = |number| {
+        let deposit = RollupRules::to_json_line(&Operation { nonce: number, ..request(Kind::Deposit, 3, 40) });
+        folder.pack_json("state", None, &deposit, "batch")
+    };
+    assert!(pack(6).unwrap_err().contains("request number 6, and the next in the contract's queue is number 5"));
+    pack(5).unwrap();
+    assert!(pack(5).unwrap_err().contains("with `tutti rollup rewind`"));
+    rewind_file(&folder.path("state"), Target::Back(1)).unwrap();
+    pack(5).unwrap();
+}
+
+#[test]
+fn a_state_that_began_with_the_wrong_contract_takes_another_once_it_is_rewound() {
+    let folder = Folder::new();
+    let pack = |domain| folder.pack_json("state", Some(domain), &RollupRules::to_json_line(&story()[0]), "batch");
+    pack(9).unwrap();
+    assert!(pack(DOMAIN).unwrap_err().contains("`tutti rollup rewind`"));
+    rewind_file(&folder.path("state"), Target::Oldest).unwrap();
+    pack(DOMAIN).unwrap();
+    folder.pack(&story()[1..], "batch");
+}
+
 #[test]
 fn an_operation_has_just_the_fields_of_its_kind() {
     let parse = |json: &str| parse_operations::<RollupRules>(json.as_bytes()).map_err(|error| error.to_string());
-    assert_eq!(parse(r#"{"kind": "deposit", "from": "0x3", "to": 3, "amount": 40}"#), Ok(vec![story()[4]]));
+    assert_eq!(
+        parse(r#"{"kind": "deposit", "number": 3, "from": "0x3", "to": 3, "amount": 40}"#),
+        Ok(vec![story()[4]])
+    );
     let signature = r#""signature": {"R8": [1, 2], "S": 3}"#;
     for (fields, complaint) in [
         (r#""from": 1, "amount": 1"#, "missing field `kind`"),
@@ -283,6 +346,7 @@ fn an_operation_has_just_the_fields_of_its_kind() {
         (r#""kind": "deposit", "from": 1, "amount": 1, "fee": 0"#, "`deposit` has no field `fee`"),
         (r#""kind": "deposit", "from": 1, "amount": 1, "key": 5"#, "`deposit` has no field `key`"),
         (r#""kind": "deposit", "from": 1, "to": 2, "amount": 1"#, "`to` must be left out"),
+        (r#""kind": "exit", "from": 1"#, "missing field `number`"),
         (r#""kind": "exit", "from": 1, "amount": 0"#, "`exit` has no field `amount`"),
         (r#""kind": "sign-up", "from": 1, "amount": 0"#, "missing field `key`"),
         (&format!(r#""kind": "sign-up", "from": 1, "amount": 0, "key": 5, {signature}"#), "has no field `signature`"),

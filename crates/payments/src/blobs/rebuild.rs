@@ -3,19 +3,26 @@
 //! Nor are nonces, so a batch's blobs apply just as well twice, out of order or in part. Only a payments hash tells. Each
 //! covers all the payments before it, and a batch's point hashes those at its two ends.
 
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
 use std::path::{Path, PathBuf};
 
 use ark_bls12_381::Fr;
 use serde::Deserialize;
 use serde::de::Error;
 use tutti_circuit::batch::{Word, from_word};
+use tutti_files::folder_of;
 
 use super::{Blobs, Bridge, decode_records};
 use crate::files::{AnyState, not_payments, open_rollup, read};
 use crate::genesis::Purpose;
+use crate::json::{Element, Fields, Number};
 use crate::overlay::Overlay;
 use crate::record::accounts_of;
 use crate::{CheckpointWords, FileError, Invalid, Packable, State, StateFile, UndoLog};
+
+/// By account.
+type Keys = HashMap<u32, Fr>;
 
 /// Applies each file of blobs, a batch's in each, to the state in a file, and returns the checkpoint that it is then at.
 /// Give `genesis` only if there is no state yet. After an error the state and its undo log are as they were.
@@ -35,8 +42,8 @@ pub fn rebuild_files(
     }
 }
 
-/// [`rebuild_files`] for `rollup`. If there is no state yet, it starts from the empty tree. A batch that has sign-ups needs
-/// its [bridge list](Bridge::path), for their keys.
+/// [`rebuild_files`] for `rollup`. If there is no state yet, it starts from the empty tree. Blobs lack the keys of sign-ups.
+/// Those come from the batch's [bridge list](Bridge::path), or else from a file `keys.json` in its folder.
 pub fn rebuild_rollup(
     state: &Path,
     batches: &[PathBuf],
@@ -53,10 +60,16 @@ fn rebuild<R: Packable<Field = Fr>>(
     ends_at: Option<CheckpointWords>,
 ) -> Result<CheckpointWords, FileError> {
     UndoLog::of_rules::<R>(state).all_or_none(|log| {
+        let mut listed = HashMap::new();
         for path in batches {
+            let keys = match listed.entry(folder_of(path)) {
+                Entry::Occupied(keys) => keys.into_mut(),
+                Entry::Vacant(keys) if R::HAS_BRIDGE => keys.insert(listed_keys(folder_of(path))?),
+                Entry::Vacant(keys) => keys.insert(Keys::new()),
+            };
             // The end vouches for every file, and a name that looks like a point may be any other hash.
             let point = if ends_at.is_some() { None } else { named_point(path)? };
-            apply_file(&mut rebuilt, path, point, log)?;
+            apply_file(&mut rebuilt, path, keys, point, log)?;
         }
         match (ends_at, batches.last()) {
             (Some(end), _) if end != rebuilt.checkpoint_words() => Err(FileError::OtherEnd(rebuilt.checkpoint_words())),
@@ -71,13 +84,19 @@ fn rebuild<R: Packable<Field = Fr>>(
 fn apply_file<R: Packable<Field = Fr>>(
     state: &mut State<R>,
     path: &Path,
+    listed: &Keys,
     point: Option<(Word, String)>,
     log: &UndoLog,
 ) -> Result<(), FileError> {
     let no_blobs = |error| FileError::Blobs { path: path.into(), error };
     let (bytes, before, [_, start]) = (read(path)?, state.snapshot(), state.checkpoint_words());
     let list = if R::HAS_BRIDGE && Bridge::path(path).exists() { Bridge::read_list(path)? } else { Vec::new() };
-    let keys = list.iter().filter(|[_, key]| *key != Word::default()).filter_map(|[_, key]| from_word(key));
+    let sign_up = |[record, key]: &[Word; 2]| {
+        let [account, _] = accounts_of(u128::from_be_bytes(record.as_chunks().0[1]));
+        Some((account, from_word(key).filter(|_| *key != Word::default())?))
+    };
+    let own = Keys::from_iter(list.iter().filter_map(sign_up));
+    let keys = |account| own.get(&account).or(listed.get(&account)).copied();
     let applied = state.apply_records_with(&decode_records::<R>(&bytes).map_err(no_blobs)?, keys);
     state.check()?;
     applied.map_err(|(index, why)| FileError::DoesNotFollow { path: path.into(), index, why })?;
@@ -87,6 +106,21 @@ fn apply_file<R: Packable<Field = Fr>>(
         return Err(FileError::OtherPoint { path: path.into(), named_by });
     }
     log.record(&before, state)
+}
+
+/// The keys in a folder's `keys.json`, if it has one. That has an object for each sign-up that the contract has logged.
+fn listed_keys(folder: &Path) -> Result<Keys, FileError> {
+    #[derive(Deserialize)]
+    struct SignUp {
+        index: Number<u32>,
+        key: Element<Fr>,
+    }
+    let path = folder.join("keys.json");
+    let bytes = if path.exists() { read(&path)? } else { Vec::new() };
+    let text = tutti_files::text::decode(&bytes);
+    let sign_ups = serde_json::Deserializer::from_str(&text).into_iter::<Fields<SignUp>>();
+    let keys = sign_ups.map(|read| read.map(|Fields(SignUp { index, key })| (index.0, key.0)));
+    keys.collect::<Result<_, _>>().map_err(|error| FileError::Json { path, error })
 }
 
 /// The point in the name of a file of blobs, or else in the openings beside it, and which of those has it.
@@ -115,31 +149,24 @@ impl<R: Packable<Field = Fr>> State<R> {
     /// Advances past a batch, given its [records](decode_records). If one cannot be a valid payment here, this gives its
     /// index and the reason, and the state is as it was.
     pub fn apply_records(&mut self, records: &[u128]) -> Result<(), (usize, Invalid)> {
-        self.apply_records_with(records, std::iter::empty())
+        self.apply_records_with(records, |_| None)
     }
 
-    /// The same, given the keys of the batch's sign-ups too. It takes whatever the circuit does, and so more than a packer.
+    /// The same, given the key that each account signs up with. It takes whatever the circuit does, and so more than a packer.
     pub fn apply_records_with(
         &mut self,
         records: &[u128],
-        mut keys: impl Iterator<Item = Fr>,
+        key_of: impl Fn(u32) -> Option<Fr>,
     ) -> Result<(), (usize, Invalid)> {
-        let mut overlay = Overlay::new(self);
-        overlay.read_ahead(records.iter().flat_map(|&record| accounts_of(record)));
-        let mut payments_hash = self.payments_hash();
-        for (index, &record) in records.iter().enumerate() {
-            let operation = R::of_record(record, &overlay, &mut keys).map_err(|why| (index, why))?;
+        Overlay::new(self).read_ahead(records.iter().flat_map(|&record| accounts_of(record)));
+        self.apply_each(records, |overlay, &record| {
+            let operation = R::of_record(record, overlay, &key_of)?;
             match overlay.check(&operation) {
                 // The gates of `rollup` leave it to the contract to keep a credit in range.
-                Ok(()) | Err(Invalid::Balance { .. }) => {}
-                Err(why) => return Err((index, why)),
+                Ok(()) | Err(Invalid::Balance { .. }) => overlay.apply(&operation),
+                Err(why) => return Err(why),
             }
-            overlay.apply(&operation);
-            payments_hash = R::hash(payments_hash, R::data(&operation));
-        }
-        let (tally, leaves) = overlay.into_changes();
-        self.set_leaves(&leaves);
-        self.set_end(tally, payments_hash);
-        Ok(())
+            Ok(operation)
+        })
     }
 }

@@ -10,7 +10,7 @@ use ark_ff::Zero;
 use rand_chacha::ChaCha8Rng;
 use serde::Deserializer;
 use sha3::{Digest, Keccak256};
-use tutti_circuit::batch::{Word, to_word};
+use tutti_circuit::batch::{Word, from_word, to_word};
 
 use super::Packable;
 use crate::overlay::Overlay;
@@ -68,6 +68,28 @@ impl State<RollupRules> {
     }
 }
 
+impl Overlay<RollupRules> {
+    /// An account's key, which is 0 until it has signed up, and its funds. `None` if the index is beyond the tree.
+    pub fn account(&self, index: u32) -> Option<(Word, Funds)> {
+        let (Leaf { keys, funds }, side) = (self.leaf(index)?, side::<RollupRules>(index));
+        Some((to_word(keys[side]), funds[side]))
+    }
+}
+
+impl Operation {
+    /// The request with this number in the contract's queue, given its record there, and its account's key there.
+    /// `None` if those are no request's.
+    pub fn of_request(number: u64, record: u128, key: &Word) -> Option<Self> {
+        let request = Operation { nonce: number as u32, ..Operation::of_record(record)? };
+        match request.kind {
+            Kind::Payment | Kind::Withdrawal => None,
+            Kind::Exit => Some(Operation { amount: WHOLE_BALANCE, ..request }),
+            Kind::Deposit => Some(request),
+            Kind::SignUp => Some(Operation { key: from_word(key)?, ..request }),
+        }
+    }
+}
+
 impl Packable for RollupRules {
     const HAS_BRIDGE: bool = true;
 
@@ -92,12 +114,15 @@ impl Packable for RollupRules {
         }
     }
 
-    fn admit(&Operation { kind, from, to, amount, .. }: &Operation, state: &Overlay<Self>) -> Result<(), Invalid> {
+    /// A request's nonce, which the circuit ignores, must be the low 32 bits of its number in the contract's queue.
+    fn admit(operation: &Operation, state: &Overlay<Self>) -> Result<(), Invalid> {
+        let &Operation { kind, from, to, amount, nonce, .. } = operation;
         let has_no_key = || state.leaf(to).is_none_or(|leaf| leaf.keys[side::<Self>(to)].is_zero());
-        let total = state.tally.total;
+        let (total, expected) = (state.tally.total, state.tally.requests as u32);
         match kind {
             Kind::Payment if to != TREASURY && has_no_key() => Err(Invalid::NoOwner { index: to }),
             _ if !kind.is_signed() && to != from => Err(Invalid::RequestForAnother),
+            _ if !kind.is_signed() && nonce != expected => Err(Invalid::RequestNumber { number: nonce, expected }),
             Kind::Deposit | Kind::SignUp if total + u128::from(amount) > TOTAL_MAX.into() => {
                 Err(Invalid::TotalTooLarge { amount, total })
             }
@@ -132,13 +157,13 @@ impl Packable for RollupRules {
     fn of_record(
         record: u128,
         state: &Overlay<Self>,
-        keys: &mut dyn Iterator<Item = Fr>,
+        key_of: &dyn Fn(u32) -> Option<Fr>,
     ) -> Result<Operation, Invalid> {
         let mut operation = Operation::of_record(record).ok_or(Invalid::NoRecord)?;
         if operation.kind.is_signed() {
             operation.nonce = state.funds(operation.from).unwrap_or_default().nonce;
         } else if operation.kind == Kind::SignUp {
-            operation.key = keys.next().ok_or(Invalid::KeyUnknown)?;
+            operation.key = key_of(operation.from).ok_or(Invalid::KeyUnknown)?;
         }
         Ok(operation)
     }

@@ -6,12 +6,11 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use serde::Deserialize;
 use serde_json::json;
 use tutti_client::{Batch, Client, State, Status};
 use tutti_files::{Ending, Output};
 use tutti_payments::{
-    Blobs, Bridge, CheckpointWords, Cut, FileError, KIND, PackFiles, Packed, Packing, Rewound, Sink, Source, StateFile,
+    Blobs, Bridge, CheckpointWords, FileError, KIND, PackFiles, Packed, Packing, Rewound, Sink, Source, StateFile,
     Target, UndoLog, check_file, pack_files, rebuild_files,
 };
 
@@ -25,27 +24,42 @@ use crate::{Circuits, files, outputs, pipes, progress};
 pub enum Command {
     /// Turn signed payments into a batch, and advance the state. docs/building/payments.md has the formats
     Pack(Pack),
-    /// Take a state to where the cluster's last proof ended, after a batch was refused, failed or was cancelled
-    Rewind(Rewind),
-    /// Delete the undo records of batches that were proven long ago
-    Prune(Prune),
     /// Apply settled batches' blobs to a state, and print its new root and payments hash. It needs no cluster and no keys
     Rebuild(Rebuild),
-    /// Write the commitments and openings of a proven batch's blobs again, to FILE.blobs.json
-    Open(Open),
-    /// Read all of a state, such as a backup, and fail if any of it is damaged
-    Check(Check),
+    #[command(flatten)]
+    Common(Common),
 }
 
 impl Command {
     pub async fn run(self, circuits: &Arc<dyn Circuits>) -> Result<()> {
         match self {
             Command::Pack(pack) => pack.run(circuits).await,
-            Command::Rewind(rewind) => rewind.run().await,
-            Command::Prune(prune) => prune.run().await,
             Command::Rebuild(rebuild) => blocking(move || rebuild.run()).await,
-            Command::Open(open) => blocking(move || open.run()).await,
-            Command::Check(check) => blocking(move || check.run()).await,
+            Command::Common(command) => command.run().await,
+        }
+    }
+}
+
+// The commands that are the same for either circuit.
+#[derive(clap::Subcommand)]
+pub enum Common {
+    /// Take a state to where the cluster's last proof ended, after a batch was refused, failed or was cancelled
+    Rewind(Rewind),
+    /// Delete the undo records of batches that were proven long ago
+    Prune(Prune),
+    /// Write the commitments and openings of a proven batch's blobs again, to FILE.blobs.json
+    Open(Open),
+    /// Read all of a state, such as a backup, and fail if any of it is damaged
+    Check(Check),
+}
+
+impl Common {
+    pub async fn run(self) -> Result<()> {
+        match self {
+            Common::Rewind(rewind) => rewind.run().await,
+            Common::Prune(prune) => prune.run().await,
+            Common::Open(open) => blocking(move || open.run()).await,
+            Common::Check(check) => blocking(move || check.run()).await,
         }
     }
 }
@@ -162,17 +176,9 @@ impl Packer {
 
 /// How to pack for some keys, which must be for the circuit `kind`.
 pub fn packing_of(keys: &Keys, kind: &str) -> Result<Packing> {
-    #[derive(Deserialize)]
-    struct Params {
-        capacity: Option<u32>,
-        per_slice: Option<u32>,
-        #[serde(default)]
-        blobs: bool,
-        cut: Option<Cut>,
-    }
     ensure!(keys.recipe().kind == kind, "the keys are for {keys}; give --dir or --keys of a {kind} cluster");
-    let Params { capacity, per_slice, blobs, cut } = Params::deserialize(&keys.recipe().params)?;
-    Ok(Packing { unchecked: false, per_slice, capacity, blobs: blobs || kind != KIND, cut })
+    let packing = Packing::of_params(&keys.recipe().params)?;
+    Ok(Packing { blobs: packing.blobs || kind != KIND, ..packing })
 }
 
 #[derive(clap::Args)]
@@ -407,7 +413,9 @@ fn end_of(batch: &Batch) -> Result<CheckpointWords> {
 }
 
 fn end_in(public_inputs: &[String]) -> Result<CheckpointWords> {
-    let [_, _, root, payments_hash, ..] = public_inputs else { bail!("the proof's circuit is not `{KIND}`") };
+    let [_, _, root, payments_hash, ..] = public_inputs else {
+        bail!("the proof has no state of accounts; check --queue")
+    };
     let word = |text: &str| from_hex(text)?.try_into().ok().context("a public input is not 32 bytes");
     Ok([word(root)?, word(payments_hash)?])
 }

@@ -9,7 +9,7 @@ use tutti_payments::{
     CheckpointWords, Escape, RollupRules, Rules, Sink, Source, domain_of, escape_from_file, pack_rollup, rebuild_rollup,
 };
 
-use super::payments::{Admit, Check, Open, Packer, Prune, Rewind, checkpoint, print_checkpoint};
+use super::payments::{Admit, Common, Packer, checkpoint, print_checkpoint};
 use crate::Circuits;
 use crate::blocking::blocking;
 use crate::receipt::to_hex;
@@ -18,30 +18,21 @@ use crate::receipt::to_hex;
 pub enum Command {
     /// Turn operations into a batch, and advance the state. docs/building/rollup-operations.md has the formats
     Pack(Pack),
-    /// Take a state to where the cluster's last proof ended, after a batch was refused, failed or was cancelled
-    Rewind(Rewind),
-    /// Delete the undo records of batches that were proven long ago
-    Prune(Prune),
     /// Apply settled batches' blobs to a state, or to the empty tree. It needs no cluster and no keys
     Rebuild(Rebuild),
     /// Print an account, and the path that proves its balance to the contract
     Path(AccountPath),
-    /// Write the commitments and openings of a proven batch's blobs again, to FILE.blobs.json
-    Open(Open),
-    /// Read all of a state, such as a backup, and fail if any of it is damaged
-    Check(Check),
+    #[command(flatten)]
+    Common(Common),
 }
 
 impl Command {
     pub async fn run(self, circuits: &Arc<dyn Circuits>) -> Result<()> {
         match self {
             Command::Pack(pack) => pack.run(circuits).await,
-            Command::Rewind(rewind) => rewind.run().await,
-            Command::Prune(prune) => prune.run().await,
             Command::Rebuild(rebuild) => blocking(move || rebuild.run()).await,
             Command::Path(path) => blocking(move || path.run()).await,
-            Command::Open(open) => blocking(move || open.run()).await,
-            Command::Check(check) => blocking(move || check.run()).await,
+            Command::Common(command) => command.run().await,
         }
     }
 }
@@ -82,8 +73,8 @@ pub struct Rebuild {
     /// Where the batches must end, as the contract or the last receipt has it
     #[arg(long, value_name = "ROOT,PAYMENTS_HASH", value_parser = checkpoint)]
     ends_at: CheckpointWords,
-    /// A file for each batch, in the order of settlement, or a folder of files named NUMBER.blobs. A batch that has
-    /// sign-ups needs its bridge list beside it, in FILE.bridge
+    /// A file for each batch, in the order of settlement, or a folder of files named NUMBER.blobs. The keys of
+    /// sign-ups come from keys.json in the same folder, or from FILE.bridge
     #[arg(value_name = "FILE.blobs")]
     batches: Vec<PathBuf>,
 }

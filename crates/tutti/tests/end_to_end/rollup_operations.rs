@@ -22,11 +22,11 @@ async fn operations_are_packed_proven_undone_and_rebuilt() {
     let batches = [
         vec![own(Kind::SignUp, 100), signed(Operation { to: 0, fee: 2, ..own(Kind::Payment, 30) })],
         vec![
-            own(Kind::Deposit, 7),
+            Operation { nonce: 1, ..own(Kind::Deposit, 7) },
             signed(Operation { nonce: 1, ..own(Kind::Withdrawal, 5) }),
-            own(Kind::Exit, WHOLE_BALANCE),
+            Operation { nonce: 2, ..own(Kind::Exit, WHOLE_BALANCE) },
         ],
-        vec![own(Kind::Deposit, 1)],
+        vec![Operation { nonce: 3, ..own(Kind::Deposit, 1) }],
     ];
     let pack = |number: usize| {
         fs::write(path("operations"), String::from_iter(batches[number].iter().map(RollupRules::to_json_line)))

@@ -12,15 +12,16 @@ use crate::{Kind, Operation};
 const KINDS: [(Kind, &str, &[&str]); 5] = [
     (Kind::Payment, "payment", &["to", "amount", "fee", "nonce", "signature"]),
     (Kind::Withdrawal, "withdrawal", &["amount", "fee", "nonce", "signature"]),
-    (Kind::Exit, "exit", &[]),
-    (Kind::Deposit, "deposit", &["amount"]),
-    (Kind::SignUp, "sign-up", &["amount", "key"]),
+    (Kind::Exit, "exit", &["number"]),
+    (Kind::Deposit, "deposit", &["number", "amount"]),
+    (Kind::SignUp, "sign-up", &["number", "amount", "key"]),
 ];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Json {
     kind: String,
+    number: Option<Number<u64>>,
     from: Number<u32>,
     to: Option<Number<u32>>,
     amount: Option<Number<u64>>,
@@ -31,7 +32,7 @@ struct Json {
 }
 
 pub(super) fn read<'de, D: Deserializer<'de>>(json: D) -> Result<Operation, D::Error> {
-    let Json { kind, from: Number(from), to, amount, fee, nonce, key, signature } = Json::deserialize(json)?;
+    let Json { kind, number, from: Number(from), to, amount, fee, nonce, key, signature } = Json::deserialize(json)?;
     let unknown =
         || Error::custom(format_args!("the kind {kind:.40?} is not payment, withdrawal, exit, deposit or sign-up"));
     let (kind, name, fields) = KINDS.into_iter().find(|&(_, name, _)| name == kind).ok_or_else(unknown)?;
@@ -42,6 +43,7 @@ pub(super) fn read<'de, D: Deserializer<'de>>(json: D) -> Result<Operation, D::E
         ("nonce", nonce.is_some()),
         ("key", key.is_some()),
         ("signature", signature.is_some()),
+        ("number", number.is_some()),
     ] {
         match (fields.contains(&field), is_given) {
             (true, false) => return Err(Error::missing_field(field)),
@@ -61,7 +63,7 @@ pub(super) fn read<'de, D: Deserializer<'de>>(json: D) -> Result<Operation, D::E
         to,
         amount: amount.map_or(WHOLE_BALANCE, |amount| amount.0),
         fee: fee.unwrap_or_default().0,
-        nonce: nonce.unwrap_or_default().0,
+        nonce: number.map_or(nonce.unwrap_or_default().0, |number| number.0 as u32),
         key: key.map(|key| key.0).unwrap_or_default(),
         signature: signature.map(Into::into).unwrap_or_default(),
     })
@@ -73,7 +75,7 @@ pub(super) fn line(&Operation { kind, from, to, amount, fee, nonce, key, signatu
         "to" => format!(r#","to":{to}"#),
         "amount" => format!(r#","amount":"{amount}""#),
         "fee" => format!(r#","fee":{fee}"#),
-        "nonce" => format!(r#","nonce":{nonce}"#),
+        "nonce" | "number" => format!(r#","{field}":{nonce}"#),
         "key" => format!(r#","key":"{key}""#),
         _ => format!(r#","signature":{}"#, json::of_signature(signature)),
     };

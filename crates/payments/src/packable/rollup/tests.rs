@@ -45,6 +45,7 @@ fn propose(state: &State<RollupRules>, rng: &mut ChaCha8Rng) -> (Operation, Draf
     let (all, room) = (balance.saturating_sub(10 * u64::from(fee)), TOTAL_MAX - state.tally.total as u64);
     let amount = *[0, 1, all, all, all, all / 2, all + 1, room, room + 1, TOTAL_MAX + 1].choose(rng).unwrap();
     let new_key = *[key(from), key(from), Fr::from(2), Fr::ZERO].choose(rng).unwrap();
+    let nonce = if kind.is_signed() { nonce } else { state.tally.requests as u32 };
     let mut operation = Operation { kind, from, to, amount, fee, nonce, key: new_key, ..Operation::default() };
     let mut draft = Draft { fee: fee.into(), key: new_key, ..Draft::new(kind, from, to, amount) };
     match rng.random_range(0..12) {
@@ -117,7 +118,8 @@ fn the_packer_and_the_gates_take_the_same_operations_and_a_rebuild_takes_them_al
             Err(_) => assert!(!by_the_gates && !is_proven, "{case}"),
         }
         if by_the_gates {
-            let keys = operations.iter().filter(|it| it.kind == Kind::SignUp).map(|it| it.key);
+            let keys =
+                |index| operations.iter().find(|it| (it.kind, it.from) == (Kind::SignUp, index)).map(|it| it.key);
             let mut rebuilt = first.clone();
             let records = Vec::from_iter(operations.iter().map(Operation::record));
             assert_eq!(rebuilt.apply_records_with(&records, keys), Ok(()), "{case}");

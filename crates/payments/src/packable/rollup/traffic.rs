@@ -90,7 +90,7 @@ fn draft(kind: Kind, state: &Overlay<RollupRules>, rng: &mut ChaCha8Rng, account
         _ => 1 + pick_account(rng, accounts - 1),
     };
     let Funds { nonce, balance } = state.funds(from).unwrap_or_default();
-    let mut operation = Operation { kind, from, to: from, ..Operation::default() };
+    let mut operation = Operation { kind, from, to: from, nonce: state.tally.requests as u32, ..Operation::default() };
     if kind.is_signed() {
         (operation.nonce, operation.fee) = (nonce, rng.random_range(0..=FEE_MAX.min(balance / FEE_UNIT_GWEI)) as u32);
     }
