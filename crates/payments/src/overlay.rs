@@ -35,14 +35,17 @@ impl<R: Packable> Overlay<R> {
         R::verify_all(self.state.domain, &Vec::from_iter(operations.iter().map(with_sender)))
     }
 
-    /// Adds an operation, unless it breaks a rule of the circuit's or of the packer's. It does not check the signature.
-    /// It returns the operation with whatever its writer has left to the packer.
-    pub fn push(&mut self, operation: R::Operation) -> Result<R::Operation, Invalid> {
-        let operation = R::complete(operation, self);
+    /// Applies each rule of the circuit's and of the packer's, but the signature's. It returns the operation with whatever
+    /// its writer has left to the packer.
+    pub fn judge(&self, operation: &R::Operation) -> Result<R::Operation, Invalid> {
+        let operation = R::complete(*operation, self);
         self.check(&operation)?;
-        R::admit(&operation, self)?;
-        self.apply(&operation);
-        Ok(operation)
+        R::admit(&operation, self).map(|()| operation)
+    }
+
+    /// [Judges](Overlay::judge) an operation, and adds it if it passes.
+    pub fn push(&mut self, operation: R::Operation) -> Result<R::Operation, Invalid> {
+        self.judge(&operation).inspect(|operation| self.apply(operation))
     }
 
     /// Has the state read some accounts, on all threads.

@@ -287,9 +287,8 @@ impl<R: Packable> Packer<'_, R> {
 
     /// Applies every rule but the signature's.
     fn check_funds(&self, payment: &R::Operation, overlay: &Overlay<R>) -> Result<(), Invalid> {
-        overlay.check(payment)?;
-        self.notes.as_ref().map_or(Ok(()), |notes| notes.cut().check(R::accounts(payment)))?;
-        R::admit(payment, overlay)
+        overlay.judge(payment)?;
+        self.notes.as_ref().map_or(Ok(()), |notes| notes.cut().check(R::accounts(payment)))
     }
 
     /// Adds payments without checking anything, and writes each section that they fill.

@@ -3,13 +3,14 @@
 //! A block that is sent again under the same id must give the same bytes. They depend on the [`Packing`], so a block
 //! that is in flight when that changes is proven again.
 
+use std::sync::mpsc::Sender;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 use tutti_client::{BatchWriter, Client, Error, Rewind, Submitted};
-use tutti_payments::{Blobs, Packing, PaymentField, Sealed, Snapshot, State, UndoLog, read_payments};
+use tutti_payments::{Blobs, Packable, Packing, Sealed, Snapshot, State, UndoLog, read_operations};
 
 use crate::cluster::Cluster;
 use crate::folder::{Folder, OpenBlock};
@@ -17,7 +18,7 @@ use crate::folder::{Folder, OpenBlock};
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 
 /// One block, and how its batch is to be submitted.
-pub struct Filling {
+pub struct Filling<R> {
     pub cluster: Cluster,
     pub client: Client,
     pub folder: Folder,
@@ -25,7 +26,11 @@ pub struct Filling {
     pub block: u64,
     pub batch_id: u64,
     pub rewind: Rewind,
+    pub seals: Option<Seals<R>>,
 }
+
+/// Hears of each block's number, and of the accounts after it, before its batch is sealed.
+pub type Seals<R> = Sender<(u64, State<R>)>;
 
 type Upload = AbortOnDropHandle<Result<Submitted, Error>>;
 
@@ -36,17 +41,17 @@ struct Sent {
 }
 
 /// A batch that the cluster has saved.
-pub struct Saved<F> {
+pub struct Saved<R> {
     pub batch_id: u64,
     /// The accounts after it.
-    pub state: State<F>,
+    pub state: State<R>,
     /// Its blobs' point, if it has blobs.
     pub point: Option<[u8; 32]>,
 }
 
-impl Filling {
+impl<R: Packable> Filling<R> {
     /// Packs the block as it comes, and returns once the cluster has saved it.
-    pub async fn submit<F: PaymentField>(self, mut state: State<F>) -> Result<Saved<F>> {
+    pub async fn submit(self, mut state: State<R>) -> Result<Saved<R>> {
         let before = state.snapshot();
         let was_sealed_before = self.folder.sealed().has(&self.cluster, self.batch_id)?;
         let streamed = match self.folder.wait_for_block(self.block).await? {
@@ -72,17 +77,12 @@ impl Filling {
     }
 
     /// Follows the block until it is closed, and seals its batch. `None` if it must be sent whole instead.
-    async fn pack_open<F: PaymentField>(
-        &self,
-        before: &Snapshot,
-        state: &mut State<F>,
-        mut open: OpenBlock,
-    ) -> Result<Option<Sent>> {
+    async fn pack_open(&self, before: &Snapshot, state: &mut State<R>, mut open: OpenBlock) -> Result<Option<Sent>> {
         let (mut writer, upload) = self.open_batch();
         let mut packer = state.packer(self.packing);
         info!(block = self.block, "open");
         loop {
-            let Some((payments, is_closed)) = open.read()? else {
+            let Some((payments, is_closed)) = open.read::<R>()? else {
                 warn!(block = self.block, "it was closed with other contents than it had, so it will be sent whole");
                 return Ok(None);
             };
@@ -102,11 +102,11 @@ impl Filling {
     }
 
     /// Packs the whole block at once.
-    async fn pack_closed<F: PaymentField>(&self, before: &Snapshot, state: &mut State<F>) -> Result<Sent> {
+    async fn pack_closed(&self, before: &Snapshot, state: &mut State<R>) -> Result<Sent> {
         while !self.folder.block(self.block).exists() {
             tokio::time::sleep(POLL_PERIOD).await;
         }
-        let payments = read_payments(&self.folder.block(self.block))?;
+        let payments = read_operations::<R>(&self.folder.block(self.block))?;
         let mut packer = state.packer(self.packing);
         packer.extend(&payments)?;
         let (writer, upload) = self.open_batch();
@@ -115,11 +115,11 @@ impl Filling {
     }
 
     /// Ends the batch's body, once its blobs and its end are saved.
-    fn seal<F: PaymentField>(
+    fn seal(
         &self,
-        sealed: Sealed<F>,
+        sealed: Sealed<R::Field>,
         before: &Snapshot,
-        after: &State<F>,
+        after: &State<R>,
         mut writer: BatchWriter,
     ) -> Result<Option<Blobs>> {
         if let Some(blobs) = &sealed.blobs {
@@ -129,8 +129,11 @@ impl Filling {
             self.folder.delete_blobs(self.block)?;
         }
         // By this record the sequencer knows the proof for its own, even if the answer to the seal never comes.
-        UndoLog::of(&self.folder.state()).record(before, after)?;
+        UndoLog::of_rules::<R>(&self.folder.state()).record(before, after)?;
         self.folder.sealed().add(&self.cluster, self.batch_id, self.packing.blobs)?;
+        if let Some(seals) = &self.seals {
+            seals.send((self.block, after.clone())).ok().context("the mempool has stopped")?;
+        }
         writer.write(sealed.bytes);
         writer.seal();
         Ok(sealed.blobs)

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::warn;
-use tutti_payments::{CheckpointWords, Payment, PaymentField, State, Target, parse_payments, rewind_file};
+use tutti_payments::{CheckpointWords, Packable, State, Target, parse_operations, rewind_file};
 
 use crate::sealed::SealedBatches;
 
@@ -29,12 +29,12 @@ pub struct OpenBlock {
 }
 
 /// Some payments, and whether they are the last of their block.
-type Part<F> = (Vec<Payment<F>>, bool);
+type Part<T> = (Vec<T>, bool);
 
 impl OpenBlock {
     /// The payments that are new since the last call. `None` if the closed block is not what was read, as when a mempool
     /// has left this file behind.
-    pub fn read<F: PaymentField>(&mut self) -> Result<Option<Part<F>>> {
+    pub fn read<R: Packable>(&mut self) -> Result<Option<Part<R::Operation>>> {
         // This goes first, so that nothing can be added between the read and the answer.
         let is_closed = self.closed_path.exists();
         self.file.read_to_end(&mut self.bytes)?;
@@ -45,14 +45,15 @@ impl OpenBlock {
         let lines_end = unparsed.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
         let end = if is_closed { unparsed.len() } else { lines_end };
         self.parsed += end;
-        Ok(Some((parse_payments(&unparsed[..end])?, is_closed)))
+        Ok(Some((parse_operations::<R>(&unparsed[..end])?, is_closed)))
     }
 }
 
 impl Folder {
     pub fn create(path: PathBuf) -> Result<Self> {
         for name in ["blobs", "blocks", "receipts"] {
-            fs::create_dir_all(path.join(name)).with_context(|| format!("cannot write in {}", path.display()))?;
+            tutti_files::create_folder(&path.join(name))
+                .with_context(|| format!("cannot write in {}", path.display()))?;
         }
         Ok(Folder(path))
     }
@@ -85,6 +86,11 @@ impl Folder {
         self.0.join("progress.json")
     }
 
+    /// Operations that a rewind has taken out of their blocks.
+    pub fn returned(&self) -> PathBuf {
+        self.0.join("returned.json")
+    }
+
     pub fn sealed(&self) -> SealedBatches {
         SealedBatches(self.0.join("sealed.json"))
     }
@@ -111,7 +117,7 @@ impl Folder {
     }
 
     /// The undo log takes the state's file to a checkpoint, from ahead of it or from behind.
-    pub fn state_at<F: PaymentField>(&self, checkpoint: CheckpointWords) -> Result<State<F>> {
+    pub fn state_at<R: Packable>(&self, checkpoint: CheckpointWords) -> Result<State<R>> {
         rewind_file(&self.state(), Target::Checkpoint(checkpoint))?;
         Ok(State::load(&self.state())?)
     }
@@ -136,15 +142,31 @@ impl Folder {
     /// The last goes first, so that a crash leaves no gap to hide the rest from the next call.
     pub fn abandon_receipts_after(&self, block: u64) -> Result<()> {
         let blocks: Vec<_> = (block + 1..).take_while(|&block| self.receipt(block).exists()).collect();
-        let abandoned = self.0.join("abandoned");
         for &block in blocks.iter().rev() {
-            tutti_files::create_folder(&abandoned)?;
-            let mut names = (1..u64::MAX).map(|copy| abandoned.join(format!("{block}.{copy}.json")));
-            let name = names.find(|name| !name.exists()).expect("some name is free");
-            tutti_files::rename(&self.receipt(block), &name)?;
+            let name = self.abandon(&self.receipt(block), &block.to_string())?;
             warn!(block, "its receipt is now {}", name.display());
         }
         Ok(tutti_files::sync_folder(&self.0.join("receipts"))?)
+    }
+
+    /// Moves a file to `abandoned/`, for good.
+    pub fn abandon(&self, path: &Path, stem: &str) -> Result<PathBuf> {
+        let abandoned = self.0.join("abandoned");
+        tutti_files::create_folder(&abandoned)?;
+        let mut names = (1..u64::MAX).map(|copy| abandoned.join(format!("{stem}.{copy}.json")));
+        let name = names.find(|name| !name.exists()).expect("some name is free");
+        tutti_files::rename(path, &name)?;
+        tutti_files::sync_folder(tutti_files::folder_of(path))?;
+        Ok(name)
+    }
+
+    /// The highest number of any block, open or closed, or 0.
+    pub fn last_block(&self) -> Result<u64> {
+        let mut last = 0;
+        for entry in fs::read_dir(self.0.join("blocks"))? {
+            last = last.max(entry?.path().file_stem().and_then(|stem| stem.to_str()?.parse().ok()).unwrap_or(0));
+        }
+        Ok(last)
     }
 }
 

@@ -1,4 +1,5 @@
 //! A rollup's sequencer: it packs blocks of payments, has a Tutti cluster prove them, and keeps the receipts.
+//! For the circuit `rollup` it also makes those blocks, from a contract's queue and from what users post.
 //!
 //! README.md says how to run it, and `sequencer.rs` how it survives crashes, failed batches and reorgs.
 
@@ -7,6 +8,7 @@ mod filling;
 mod folder;
 mod made_up;
 mod receipt;
+mod rollup;
 mod sealed;
 mod sequencer;
 
@@ -16,7 +18,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use clap::{Parser, Subcommand, ValueEnum};
 use tutti_client::api::parse_state;
-use tutti_payments::{Blobs, CheckpointWords, Cut, Packing, PaymentField};
+use tutti_payments::{Blobs, CheckpointWords, Cut, Packing, PaymentField, State};
 
 use crate::cluster::Cluster;
 use crate::folder::Folder;
@@ -26,9 +28,9 @@ use crate::sequencer::Sequencer;
 #[derive(Parser)]
 #[command(about)]
 struct Options {
-    /// The sequencer's folder, with genesis.json and blocks/
+    /// The sequencer's folder. For the circuit `payments`, it has genesis.json and blocks/
     folder: PathBuf,
-    /// The cluster's curve
+    /// The cluster's curve, for the circuit `payments`
     #[arg(long, global = true, default_value = "bn254")]
     curve: Curve,
     #[command(subcommand)]
@@ -43,6 +45,7 @@ enum Curve {
 }
 
 #[derive(Subcommand)]
+#[expect(clippy::large_enum_variant, reason = "there is only one")]
 enum Command {
     /// Get each block proven, starting while it is still open
     Run {
@@ -70,6 +73,8 @@ enum Command {
         /// Exit once this block is proven
         #[arg(long, value_name = "BLOCK")]
         until: Option<u64>,
+        #[command(flatten, next_help_heading = "For the circuit `rollup`")]
+        rollup: Option<rollup::Options>,
     },
     /// Abandon the blocks after this one, and cancel their batches, so that those blocks can be replaced
     Rewind {
@@ -120,20 +125,31 @@ async fn main() -> Result<()> {
 
 /// `F` is the scalar field of the cluster's curve.
 async fn execute<F: PaymentField>(folder: Folder, command: Command) -> Result<()> {
+    let genesis = |folder: &Folder| Ok(State::<F>::load_genesis(&folder.genesis())?);
     match command {
-        Command::Run { cluster, key, blobs, payments_per_slice, cut, capacity, until } => {
+        Command::Run { cluster, key, blobs, payments_per_slice, cut, capacity, until, rollup } => {
+            let packing = Packing { unchecked: false, per_slice: payments_per_slice, capacity, blobs, cut };
+            let (keys, last_block) = (PinnedKeys::read(&key)?, until.unwrap_or(u64::MAX));
+            let cluster = cluster.with_absolute_paths()?;
+            if let Some(options) = rollup {
+                return rollup::run(folder, options, cluster, &keys, packing, last_block).await;
+            }
+            ensure!(
+                !rollup::is_in(&folder)?,
+                "this folder is for the circuit `rollup`; give --rpc, --contract and --listen"
+            );
             if blobs {
                 ensure!(F::NAME == ark_bls12_381::Fr::NAME, "--blobs needs --curve bls12-381");
                 Blobs::prepare();
             }
-            let packing = Packing { unchecked: false, per_slice: payments_per_slice, capacity, blobs, cut };
-            let keys = PinnedKeys::read(&key)?;
-            let cluster = cluster.with_absolute_paths()?;
-            let sequencer = Sequencer::<F>::open(folder)?;
-            sequencer.run(&cluster.identified().await?, &keys, packing, until.unwrap_or(u64::MAX)).await
+            let sequencer = Sequencer::open(folder, genesis)?;
+            sequencer.run(&cluster.identified().await?, &keys, packing, last_block).await
+        }
+        Command::Rewind { block, chain_end, queue } if rollup::is_in(&folder)? => {
+            rollup::rewind(folder, block, chain_end, &queue).await
         }
         Command::Rewind { block, chain_end, queue } => {
-            Sequencer::<F>::open(folder)?.rewind(block, chain_end, &queue).await
+            Sequencer::open(folder, genesis)?.rewind(block, chain_end, &queue).await
         }
         Command::MakeUp { blocks, payments, seed, fill_time } => {
             made_up::add_blocks::<F>(&folder, blocks, payments, seed, fill_time)

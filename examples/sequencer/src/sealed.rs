@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 use tutti_client::{Client, Error, Rewind};
-use tutti_payments::{Packing, PaymentField, State};
+use tutti_payments::{Packable, Packing, State};
 
 use crate::cluster::Cluster;
 use crate::folder::{read_json, write_json};
@@ -59,7 +59,7 @@ impl SealedBatches {
     }
 
     /// Cancels each abandoned batch where it was sent. `state` is the accounts after the last proof.
-    pub async fn cancel_where_sent<F: PaymentField>(&self, state: &mut State<F>) -> Result<()> {
+    pub async fn cancel_where_sent<R: Packable>(&self, state: &mut State<R>) -> Result<()> {
         let mut outcome = Ok(());
         for sealed in self.abandoned()? {
             let attempt = async {
@@ -71,12 +71,7 @@ impl SealedBatches {
     }
 
     /// Cancels this queue's abandoned batches. Its coordinators may have moved since those were sent.
-    pub async fn cancel_in<F: PaymentField>(
-        &self,
-        cluster: &Cluster,
-        client: &Client,
-        state: &mut State<F>,
-    ) -> Result<()> {
+    pub async fn cancel_in<R: Packable>(&self, cluster: &Cluster, client: &Client, state: &mut State<R>) -> Result<()> {
         for sealed in self.abandoned()?.filter(|sealed| sealed.cluster.is_same_queue(cluster)) {
             self.stop(&sealed, client, state)
                 .await
@@ -87,7 +82,7 @@ impl SealedBatches {
 
     /// A batch that the cluster lacks may still be on its way, for any length of time. So an empty batch races it for its
     /// id, and the winner is cancelled.
-    async fn stop<F: PaymentField>(&self, sealed: &Sealed, client: &Client, state: &mut State<F>) -> Result<()> {
+    async fn stop<R: Packable>(&self, sealed: &Sealed, client: &Client, state: &mut State<R>) -> Result<()> {
         let &Sealed { batch_id, ref cluster, blobs, .. } = sealed;
         if !cancel(client, batch_id).await? {
             info!(batch_id, "taking its id, since the cluster may still be saving it");

@@ -20,10 +20,10 @@ use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 use tutti_client::api::spell_state;
 use tutti_client::{Batch, Client, Error, Rewind, Status};
-use tutti_payments::{CheckpointWords, Packing, PaymentField, State, UndoLog};
+use tutti_payments::{CheckpointWords, Packable, Packing, State, UndoLog};
 
 use crate::cluster::Cluster;
-use crate::filling::{Filling, Saved};
+use crate::filling::{Filling, Saved, Seals};
 use crate::folder::{Folder, read_json, write_json};
 use crate::receipt::{PinnedKeys, Receipt};
 
@@ -34,12 +34,13 @@ const FAILURES_MAX: u32 = 3;
 /// How many proven blocks a rewind can undo.
 const REWIND_BLOCKS_MAX: usize = 1000;
 
-pub struct Sequencer<F> {
+pub struct Sequencer<R> {
     folder: Folder,
     progress: Progress,
     /// The accounts after the last block in flight. While a block is filling, its packer has them.
-    state: Option<State<F>>,
+    state: Option<State<R>>,
     in_flight: VecDeque<InFlight>,
+    seals: Option<Seals<R>>,
     _lock: File,
 }
 
@@ -87,15 +88,15 @@ struct InFlight {
     point: Option<[u8; 32]>,
 }
 
-impl<F: PaymentField> Sequencer<F> {
-    /// Takes up the work in `folder` at its last proof, or at its genesis.
-    pub fn open(folder: Folder) -> Result<Self> {
+impl<R: Packable> Sequencer<R> {
+    /// Takes up the work in `folder` at its last proof, or else at the state that `genesis` gives.
+    pub fn open(folder: Folder, genesis: impl FnOnce(&Folder) -> Result<State<R>>) -> Result<Self> {
         let lock = folder.lock()?;
         if !folder.progress().exists() {
-            let genesis = State::<F>::load_genesis(&folder.genesis())?;
+            let genesis = genesis(&folder)?;
             let checkpoint = genesis.checkpoint_words();
             let has_moved =
-                folder.state().exists() && State::<F>::load(&folder.state())?.checkpoint_words() != checkpoint;
+                folder.state().exists() && State::<R>::load(&folder.state())?.checkpoint_words() != checkpoint;
             ensure!(
                 !has_moved && !folder.has_receipts()?,
                 "progress.json is missing, but this folder has been used; put that file back, or start in a new folder"
@@ -108,7 +109,17 @@ impl<F: PaymentField> Sequencer<F> {
         let progress: Progress = read_json(&folder.progress())?;
         let state = Some(folder.state_at(progress.checkpoint)?);
         folder.abandon_receipts_after(progress.proven)?;
-        Ok(Sequencer { folder, progress, state, in_flight: VecDeque::new(), _lock: lock })
+        Ok(Sequencer { folder, progress, state, in_flight: VecDeque::new(), seals: None, _lock: lock })
+    }
+
+    /// The last block that has a receipt, and the accounts after it. Ask before [`Sequencer::run`].
+    pub fn proven(&mut self) -> (u64, State<R>) {
+        (self.progress.proven, self.idle_state().clone())
+    }
+
+    /// The same sequencer, which tells a mempool of its seals.
+    pub fn telling(self, seals: Seals<R>) -> Self {
+        Sequencer { seals: Some(seals), ..self }
     }
 
     /// Gets every block up to `last_block` proven. After an error, or a kill, open the folder and run again.
@@ -131,8 +142,8 @@ impl<F: PaymentField> Sequencer<F> {
                 let (batch_id, rewind) = self.next_batch(client).await?;
                 let rewind = if std::mem::take(&mut rewinds_unchecked) { Rewind::Yes } else { rewind };
                 let (client, folder) = (self.knowing_ids(client), self.folder.clone());
-                let block =
-                    Filling { cluster: cluster.clone(), client, folder, packing, block: next_block, batch_id, rewind };
+                let (cluster, seals) = (cluster.clone(), self.seals.clone());
+                let block = Filling { cluster, client, folder, packing, block: next_block, batch_id, rewind, seals };
                 filling = Some(Box::pin(block.submit(state)));
             }
             // One block fills at a time, since each needs the accounts after the last. Receipts are kept meanwhile.
@@ -245,7 +256,7 @@ impl<F: PaymentField> Sequencer<F> {
                 Err(error) => return Err(error.into()),
             };
             // Another client may have taken the id, or this sequencer, before its folder went back to an old copy.
-            if UndoLog::of(&self.folder.state()).leads(self.progress.checkpoint, end)? {
+            if UndoLog::of_rules::<R>(&self.folder.state()).leads(self.progress.checkpoint, end)? {
                 return Ok(Some(end));
             }
         }
@@ -262,7 +273,7 @@ impl<F: PaymentField> Sequencer<F> {
         Next::Undecided { chain_end, abandoned_id: Some(batch_id) }
     }
 
-    fn idle_state(&mut self) -> &mut State<F> {
+    fn idle_state(&mut self) -> &mut State<R> {
         self.state.as_mut().expect("no block is filling")
     }
 
@@ -327,7 +338,7 @@ impl<F: PaymentField> Sequencer<F> {
             taking_over: None,
         };
         write_json(&self.folder.progress(), &self.progress)?;
-        UndoLog::of(&self.folder.state()).prune(end, REWIND_BLOCKS_MAX)?;
+        UndoLog::of_rules::<R>(&self.folder.state()).prune(end, REWIND_BLOCKS_MAX)?;
         info!(block, batch_id, "proven");
         Ok(())
     }

@@ -3,6 +3,7 @@
 //! Cargo gives a test only its own package's programs. So this one is `tutti` as well, when [`AS_TUTTI`] is set.
 
 mod reorgs;
+mod rollup;
 
 use std::fs;
 use std::io::{BufRead, BufReader};
@@ -146,7 +147,7 @@ fn main() -> ExitCode {
         skipped,
         leave,
     ];
-    libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
+    libtest_mimic::run(&Arguments::from_args(), rollup::trials().chain(trials).collect()).exit_code()
 }
 
 /// Block 2 is in flight.
@@ -684,9 +685,10 @@ impl Rollup {
     }
 
     fn start_in(dir: TempDir, flags: &str) -> Self {
-        let up = "up --dir . --circuit payments --slices 2 --rows-log2 15 --workers 2 --threads 1 --worker-memory 256";
+        let up = "up --dir . --rows-log2 15 --workers 2 --threads 1 --worker-memory 256";
+        let circuit = if flags.contains("--circuit") { "" } else { "--circuit payments --slices 2" };
         let curve = if flags.contains("--curve") { "" } else { "--curve bn254" };
-        let mut cluster = Running(tutti(dir.path(), &format!("{up} {curve} {flags}")).spawn().unwrap());
+        let mut cluster = Running(tutti(dir.path(), &format!("{up} {circuit} {curve} {flags}")).spawn().unwrap());
         eventually("the cluster is up", || {
             assert!(cluster.0.try_wait().unwrap().is_none(), "`tutti up` has ended");
             dir.path().join("cluster.json").exists()

@@ -70,9 +70,9 @@ impl State<RollupRules> {
 
 impl Overlay<RollupRules> {
     /// An account's key, which is 0 until it has signed up, and its funds. `None` if the index is beyond the tree.
-    pub fn account(&self, index: u32) -> Option<(Word, Funds)> {
+    pub fn account(&self, index: u32) -> Option<(Fr, Funds)> {
         let (Leaf { keys, funds }, side) = (self.leaf(index)?, side::<RollupRules>(index));
-        Some((to_word(keys[side]), funds[side]))
+        Some((keys[side], funds[side]))
     }
 }
 

@@ -1,0 +1,160 @@
+//! What the circuit `rollup` adds: a mempool that makes the blocks. The rest of the sequencer reads their files as it
+//! would any other mempool's.
+//!
+//! ```text
+//! users ──routes──▶ mempool ──blocks/N.open──▶ sequencer ──▶ cluster
+//! contract ──watcher──▶ ┘ ▲─────── seals ─────────┘
+//! ```
+
+mod blocks;
+mod contract;
+mod limits;
+mod mempool;
+mod returned;
+mod routes;
+#[path = "../../../../settler/src/rpc.rs"]
+mod rpc;
+mod watcher;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use alloy_primitives::Address;
+use anyhow::{Context, Result, bail, ensure};
+use tokio::net::TcpListener;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::sync::{Mutex, mpsc};
+use tokio_util::task::AbortOnDropHandle;
+use tracing::info;
+use tutti_client::api::spell_state;
+use tutti_payments::{Blobs, CheckpointWords, FEE_BITS, Packing, RollupRules, Rules, State, StateFile};
+
+use self::contract::Contract;
+use self::mempool::{Mempool, Policy};
+use self::watcher::Watcher;
+use crate::cluster::Cluster;
+use crate::folder::Folder;
+use crate::receipt::PinnedKeys;
+use crate::sequencer::Sequencer;
+
+type Accounts = State<RollupRules>;
+
+/// Whoever holds this lock sees only what is on disk.
+type Shared = Arc<Mutex<Mempool>>;
+
+#[derive(clap::Args)]
+#[group(id = "bridge", requires_all = ["rpc", "contract", "listen"])]
+pub struct Options {
+    /// An Ethereum node's JSON-RPC, over HTTP
+    #[arg(long, required = false, value_name = "URL", env = "TUTTI_RPC", hide_env_values = true)]
+    rpc: String,
+    /// The rollup's contract
+    #[arg(long, required = false, value_name = "ADDRESS")]
+    contract: Address,
+    /// Where to serve users
+    #[arg(long, required = false, value_name = "HOST:PORT")]
+    listen: String,
+    /// How often to close a block, unless it is empty or fills sooner
+    #[arg(long, value_name = "SECONDS", value_parser = cadence, default_value = "12")]
+    cadence: Duration,
+    /// The least fee of a payment, in tens of gwei
+    #[arg(long, value_name = "FEE", value_parser = clap::value_parser!(u32).range(..1 << FEE_BITS), default_value_t = 10)]
+    least_payment_fee: u32,
+    /// The least fee of a withdrawal, in tens of gwei. Settling one takes about 6,300 gas
+    #[arg(long, value_name = "FEE", value_parser = clap::value_parser!(u32).range(..1 << FEE_BITS), default_value_t = 1000)]
+    least_withdrawal_fee: u32,
+    /// How many operations or other requests one address may send in a second, and how many connections it may hold.
+    /// Behind a proxy, all users share its address
+    #[arg(long, value_name = "COUNT", default_value = "100")]
+    rate: std::num::NonZeroU32,
+}
+
+fn cadence(text: &str) -> Result<Duration> {
+    let seconds = text.parse()?;
+    ensure!((0.01..=3600.0).contains(&seconds), "give from 0.01 to 3600");
+    Ok(Duration::from_secs_f64(seconds))
+}
+
+/// Whether a folder's state is of the circuit `rollup`.
+pub fn is_in(folder: &Folder) -> Result<bool> {
+    Ok(folder.state().exists() && StateFile::lock(&folder.state())?.describe()?.0 == RollupRules::KIND)
+}
+
+/// Serves users, and gets every block up to `last_block` proven. What `asked` leaves out comes from the cluster's keys.
+pub async fn run(
+    folder: Folder,
+    options: Options,
+    cluster: Cluster,
+    keys: &PinnedKeys,
+    asked: Packing,
+    last_block: u64,
+) -> Result<()> {
+    Blobs::prepare();
+    let packing = packing(&cluster, asked).await?;
+    let contract = Contract::connect(&options.rpc, options.contract).await?;
+    let (domain, settled) = (contract.domain(), contract.settled(&contract.block("latest").await?).await?);
+    let mut sequencer = Sequencer::open(folder.clone(), |folder| genesis(folder, domain, settled))?;
+    let (proven, state) = sequencer.proven();
+    ensure!(state.domain() == domain, "this folder is another contract's; check --rpc and --contract");
+
+    let Options { cadence, least_payment_fee, least_withdrawal_fee, rate, .. } = options;
+    let policy = Policy { cadence, slots: packing.slots_max() as usize, least_payment_fee, least_withdrawal_fee };
+    let (mempool, seals) = Mempool::recover(folder.clone(), policy, proven, state)?;
+    let mempool = Arc::new(Mutex::new(mempool));
+    let (posts, posted) = mpsc::channel(limits::CONNECTIONS_MAX);
+    let routes = routes::Routes::new(mempool.clone(), posts, &contract, rate);
+    let mut watcher = Watcher::new(contract, folder, mempool.clone());
+    watcher.look().await?;
+
+    let listener = TcpListener::bind(&options.listen).await.context("cannot listen at --listen")?;
+    let mut stop = signal(SignalKind::terminate())?;
+    println!("Listening on http://{}", listener.local_addr()?);
+    // Tasks of their own, since packing holds this thread.
+    let committing = AbortOnDropHandle::new(tokio::spawn(mempool::commit_posts(mempool, posted)));
+    let watching = AbortOnDropHandle::new(tokio::spawn(watcher.watch(cadence)));
+    let _serving = AbortOnDropHandle::new(tokio::spawn(routes.serve(listener)));
+    let proving = async { sequencer.telling(seals).run(&cluster.identified().await?, keys, packing, last_block).await };
+    tokio::select! {
+        ended = proving => ended,
+        ended = committing => ended?,
+        ended = watching => ended?,
+        _ = stop.recv() => Ok(()),
+    }
+}
+
+async fn packing(cluster: &Cluster, asked: Packing) -> Result<Packing> {
+    let circuit = cluster.client()?.status().await?.circuit.context("the cluster has not opened this queue's keys")?;
+    ensure!(circuit.kind == RollupRules::KIND, "the queue's circuit is `{}`; check --url and --queue", circuit.kind);
+    let Packing { per_slice, capacity, cut, .. } = Packing::of_params(&circuit.params)?;
+    let capacity = asked.capacity.into_iter().chain(capacity).min();
+    ensure!(capacity != Some(0), "--capacity must be at least 1");
+    Ok(Packing { per_slice: asked.per_slice.or(per_slice), capacity, blobs: true, cut: asked.cut.or(cut), ..asked })
+}
+
+/// A new folder starts where the contract is: at the empty tree, or at a state that was rebuilt into it.
+fn genesis(folder: &Folder, domain: u128, settled: CheckpointWords) -> Result<Accounts> {
+    ensure!(folder.last_block()? == 0, "progress.json is missing, but this folder has blocks; put that file back");
+    let state = if folder.state().exists() { State::load(&folder.state())? } else { State::empty(domain) };
+    ensure!(
+        state.checkpoint_words() == settled,
+        "the contract has settled batches that this folder lacks. Use the folder that made them, or else run \
+         `tutti rollup rebuild --state {} --ends-at {} ARCHIVE`",
+        folder.state().display(),
+        spell_state(&settled)
+    );
+    Ok(state.with_domain(domain))
+}
+
+/// [`Sequencer::rewind`], and the blocks after `block` are taken apart. The next run takes what is still valid of them.
+pub async fn rewind(folder: Folder, block: u64, chain_end: Option<CheckpointWords>, queue: &str) -> Result<()> {
+    let mut sequencer = Sequencer::<RollupRules>::open(folder.clone(), |_| bail!("progress.json is missing"))?;
+    let (proven, _) = sequencer.proven();
+    // Blocks that have no receipt yet are sent again as they are, since their old proofs may still be settled.
+    sequencer.rewind(block.min(proven), chain_end, queue).await?;
+    // To take a queue over, the blocks need not change.
+    if chain_end.is_none() {
+        let count = blocks::take_apart_after(&folder, block)?;
+        info!("{count} signed operations wait in {} for the next run", folder.returned().display());
+    }
+    Ok(())
+}

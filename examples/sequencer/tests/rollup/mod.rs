@@ -1,0 +1,216 @@
+//! The sequencer of the circuit `rollup`, as its users and its operator see it.
+
+mod chain;
+mod crashes;
+mod routes;
+mod stand_ins;
+
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::{LazyLock, MutexGuard};
+
+use libtest_mimic::Trial;
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::runtime::Runtime;
+use tutti_payments::parts::signature::{Secret, Signed, keys};
+use tutti_payments::{Kind, Operation, Packable, RollupRules, State, read_operations};
+
+use self::stand_ins::World;
+use crate::{Running, eventually};
+
+static RUNTIME: LazyLock<Runtime> =
+    LazyLock::new(|| tokio::runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build().unwrap());
+
+pub fn trials() -> impl Iterator<Item = Trial> {
+    macro_rules! named {
+        ($($module:ident::$test:ident),* $(,)?) => {
+            [$((concat!("rollup::", stringify!($test)), $module::$test as fn())),*]
+        };
+    }
+    let tests = named![
+        chain::a_reorg_costs_nothing_before_finality_and_only_the_changed_request_after,
+        crashes::nothing_that_was_acknowledged_is_lost_to_a_kill,
+        crashes::a_torn_tail_is_left_out_and_other_damage_stops_it,
+        crashes::a_rewind_puts_back_all_that_did_not_depend_on_a_changed_request,
+        crashes::it_serves_only_a_contract_that_can_settle_its_blocks,
+        routes::a_bad_operation_is_refused_by_itself_with_its_reason,
+        routes::requests_wait_for_finality_or_a_day_and_then_go_first,
+        routes::sizes_rates_and_the_backlog_have_limits,
+    ];
+    tests.into_iter().map(|(name, test)| {
+        Trial::test(name, move || {
+            test();
+            Ok(())
+        })
+    })
+}
+
+fn secret(account: u32) -> Secret {
+    (account + 10).into()
+}
+
+fn request(kind: Kind, account: u32, amount: u64) -> Operation {
+    let key = if kind == Kind::SignUp { keys(&[secret(account)])[0] } else { Default::default() };
+    Operation { kind, from: account, to: account, amount, key, ..Operation::default() }
+}
+
+fn signed_for(domain: u128, draft: Operation) -> Operation {
+    Operation { signature: Signed::new(secret(draft.from), draft.message(domain)).signature, ..draft }
+}
+
+/// With the least fee, and no signature.
+fn draft(from: u32, to: u32, amount: u64, nonce: u32) -> Operation {
+    Operation { kind: Kind::Payment, from, to, amount, fee: 10, nonce, ..Operation::default() }
+}
+
+fn signed(draft: Operation) -> Operation {
+    signed_for(stand_ins::domain(), draft)
+}
+
+fn payment(from: u32, to: u32, amount: u64, nonce: u32) -> Operation {
+    signed(draft(from, to, amount, nonce))
+}
+
+fn text(operation: &Operation) -> String {
+    RollupRules::to_json_line(operation)
+}
+
+fn sequencer(dir: &Path, args: &str) -> Command {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_sequencer"));
+    command.arg("rollup").args(args.split_whitespace()).current_dir(dir).env("RAYON_NUM_THREADS", "2");
+    command.env("TOKIO_WORKER_THREADS", "2");
+    command
+}
+
+/// A sequencer that is serving.
+struct Serving {
+    process: Running,
+    api: Api,
+}
+
+impl Serving {
+    fn start(mut command: Command) -> Self {
+        let mut process = Running(command.stdout(Stdio::piped()).spawn().unwrap());
+        let line = BufReader::new(process.0.stdout.take().unwrap()).lines().next().expect("it has exited").unwrap();
+        Serving {
+            process,
+            api: Api { url: line.strip_prefix("Listening on ").unwrap().into(), http: stand_ins::http() },
+        }
+    }
+
+    /// Waits until it exits by itself, and returns what it said. Its standard error must be a pipe.
+    fn last_words(mut self) -> String {
+        let said = std::io::read_to_string(self.process.0.stderr.take().unwrap()).unwrap();
+        assert_eq!(self.process.0.wait().unwrap().code(), Some(1), "{said}");
+        said
+    }
+}
+
+#[derive(Clone)]
+struct Api {
+    url: String,
+    http: reqwest::Client,
+}
+
+impl Api {
+    /// `None` if no answer came.
+    fn ask(&self, request: reqwest::RequestBuilder) -> Option<(u16, Value)> {
+        RUNTIME.block_on(async {
+            let answer = request.send().await.ok()?;
+            let status = answer.status().as_u16();
+            assert_eq!(answer.headers().contains_key("retry-after"), status == 429 || status == 503);
+            Some((status, serde_json::from_slice(&answer.bytes().await.ok()?).unwrap()))
+        })
+    }
+
+    fn try_post(&self, body: &str) -> Option<(u16, Value)> {
+        self.ask(self.http.post(format!("{}/operations", self.url)).body(body.to_owned()))
+    }
+
+    fn post(&self, body: &str) -> (u16, Value) {
+        self.try_post(body).unwrap()
+    }
+
+    /// Returns its block.
+    #[track_caller]
+    fn takes(&self, operation: &Operation) -> u64 {
+        let (_, answer) = self.post(&text(operation));
+        answer["block"].as_u64().unwrap_or_else(|| panic!("{answer}"))
+    }
+
+    fn get(&self, route: &str) -> Value {
+        self.ask(self.http.get(format!("{}/{route}", self.url))).unwrap().1
+    }
+
+    fn balance(&self, account: u32) -> u64 {
+        self.get(&format!("accounts/{account}"))["balance"].as_str().unwrap().parse().unwrap()
+    }
+}
+
+/// A sequencer's folder, with stand-ins for the chain and the cluster.
+struct Sandbox {
+    world: stand_ins::Shared,
+    args: String,
+    dir: TempDir,
+}
+
+const BALANCE: u64 = 1_000_000;
+
+impl Sandbox {
+    /// So many accounts have signed up, each with [`BALANCE`], and that is final.
+    fn new(capacity: u32, accounts: u32) -> Self {
+        let world = stand_ins::Shared::new(
+            World {
+                params: json!({ "capacity": capacity, "per_slice": 4 }),
+                settled: State::empty(0).checkpoint_words(),
+                requests: (1..=accounts).map(|account| request(Kind::SignUp, account, BALANCE)).collect(),
+                finalized: accounts as usize,
+                ..World::default()
+            }
+            .into(),
+        );
+        let dir = TempDir::new().unwrap();
+        Sandbox { args: RUNTIME.block_on(stand_ins::serve(world.clone(), dir.path())), world, dir }
+    }
+
+    fn world(&self) -> MutexGuard<'_, World> {
+        self.world.lock().unwrap()
+    }
+
+    /// Unless the flags say otherwise, only a restart or its capacity closes a block, and the rate has no limit to speak of.
+    fn run(&self, flags: &str) -> Command {
+        let usual = ["--cadence 3600", "--rate 1000000"].into_iter().filter(|flag| !flags.contains(&flag[..6]));
+        let usual = Vec::from_iter(usual).join(" ");
+        sequencer(self.dir.path(), &format!("run {} --listen 127.0.0.1:0 {usual} {flags}", self.args))
+    }
+
+    fn serve(&self, flags: &str) -> Serving {
+        Serving::start(self.run(flags))
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.dir.path().join("rollup").join(name)
+    }
+
+    /// Waits until the sequencer has acted on all that the chain has now.
+    fn wait_for_a_look(&self) {
+        let looks = self.world().looks;
+        eventually("the sequencer has looked", || self.world().looks >= looks + 2);
+    }
+
+    /// The closed blocks, having checked that the packer takes them all, signatures included.
+    fn blocks(&self) -> Vec<Vec<Operation>> {
+        let paths = (1..).map(|block| self.path(&format!("blocks/{block}.json"))).take_while(|path| path.exists());
+        let blocks = Vec::from_iter(paths.map(|path| read_operations::<RollupRules>(&path).unwrap()));
+        let mut state = State::empty(stand_ins::domain());
+        state.packer(Default::default()).extend(&blocks.concat()[..]).or_else(ignore_bridge_full).unwrap();
+        blocks
+    }
+}
+
+/// The packer says so only once all the operations have passed.
+fn ignore_bridge_full(error: tutti_payments::PackError) -> Result<(), tutti_payments::PackError> {
+    if error == tutti_payments::PackError::BridgeFull { Ok(()) } else { Err(error) }
+}
