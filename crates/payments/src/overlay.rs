@@ -105,7 +105,7 @@ impl<R: Packable> State<R> {
     pub(crate) fn apply_each<T>(
         &mut self,
         items: &[T],
-        push: impl Fn(&mut Overlay<R>, &T) -> Result<R::Operation, Invalid>,
+        mut push: impl FnMut(&mut Overlay<R>, &T) -> Result<R::Operation, Invalid>,
     ) -> Result<(), (usize, Invalid)> {
         let mut overlay = Overlay::new(self);
         let operations =

@@ -345,7 +345,7 @@ fn an_operation_has_just_the_fields_of_its_kind() {
         (r#""kind": "deposit", "from": 1, "amount": 1, "amount": 2"#, "duplicate field `amount`"),
         (r#""kind": "deposit", "from": 1, "amount": 1, "fee": 0"#, "`deposit` has no field `fee`"),
         (r#""kind": "deposit", "from": 1, "amount": 1, "key": 5"#, "`deposit` has no field `key`"),
-        (r#""kind": "deposit", "from": 1, "to": 2, "amount": 1"#, "`to` must be left out"),
+        (r#""kind": "deposit", "number": 0, "from": 1, "to": 2, "amount": 1"#, "`to` must be left out"),
         (r#""kind": "exit", "from": 1"#, "missing field `number`"),
         (r#""kind": "exit", "from": 1, "amount": 0"#, "`exit` has no field `amount`"),
         (r#""kind": "sign-up", "from": 1, "amount": 0"#, "missing field `key`"),

@@ -19,7 +19,7 @@ use crate::genesis::Purpose;
 use crate::json::{Element, Fields, Number};
 use crate::overlay::Overlay;
 use crate::record::accounts_of;
-use crate::{CheckpointWords, FileError, Invalid, Packable, State, StateFile, UndoLog};
+use crate::{CheckpointWords, FileError, Invalid, Kind, Operation, Packable, State, StateFile, UndoLog};
 
 /// By account.
 type Keys = HashMap<u32, Fr>;
@@ -91,13 +91,12 @@ fn apply_file<R: Packable<Field = Fr>>(
     let no_blobs = |error| FileError::Blobs { path: path.into(), error };
     let (bytes, before, [_, start]) = (read(path)?, state.snapshot(), state.checkpoint_words());
     let list = if R::HAS_BRIDGE && Bridge::path(path).exists() { Bridge::read_list(path)? } else { Vec::new() };
-    let sign_up = |[record, key]: &[Word; 2]| {
-        let [account, _] = accounts_of(u128::from_be_bytes(record.as_chunks().0[1]));
-        Some((account, from_word(key).filter(|_| *key != Word::default())?))
-    };
-    let own = Keys::from_iter(list.iter().filter_map(sign_up));
-    let keys = |account| own.get(&account).or(listed.get(&account)).copied();
-    let applied = state.apply_records_with(&decode_records::<R>(&bytes).map_err(no_blobs)?, keys);
+    let mut in_list = list.iter().filter(|[_, key]| *key != Word::default()).filter_map(|[_, key]| from_word(key));
+    let records = decode_records::<R>(&bytes).map_err(no_blobs)?;
+    let sign_ups =
+        records.iter().filter_map(|&record| Operation::of_record(record).filter(|it| it.kind == Kind::SignUp));
+    let keys = sign_ups.map_while(|sign_up| in_list.next().or(listed.get(&sign_up.from).copied()));
+    let applied = state.apply_records_with(&records, keys);
     state.check()?;
     applied.map_err(|(index, why)| FileError::DoesNotFollow { path: path.into(), index, why })?;
     if let Some((point, named_by)) = point
@@ -149,18 +148,18 @@ impl<R: Packable<Field = Fr>> State<R> {
     /// Advances past a batch, given its [records](decode_records). If one cannot be a valid payment here, this gives its
     /// index and the reason, and the state is as it was.
     pub fn apply_records(&mut self, records: &[u128]) -> Result<(), (usize, Invalid)> {
-        self.apply_records_with(records, |_| None)
+        self.apply_records_with(records, std::iter::empty())
     }
 
-    /// The same, given the key that each account signs up with. It takes whatever the circuit does, and so more than a packer.
+    /// The same, given the keys of the batch's sign-ups too. It takes whatever the circuit does, and so more than a packer.
     pub fn apply_records_with(
         &mut self,
         records: &[u128],
-        key_of: impl Fn(u32) -> Option<Fr>,
+        mut keys: impl Iterator<Item = Fr>,
     ) -> Result<(), (usize, Invalid)> {
         Overlay::new(self).read_ahead(records.iter().flat_map(|&record| accounts_of(record)));
         self.apply_each(records, |overlay, &record| {
-            let operation = R::of_record(record, overlay, &key_of)?;
+            let operation = R::of_record(record, overlay, &mut keys)?;
             match overlay.check(&operation) {
                 // The gates of `rollup` leave it to the contract to keep a credit in range.
                 Ok(()) | Err(Invalid::Balance { .. }) => overlay.apply(&operation),

@@ -41,12 +41,12 @@ pub trait Packable: Rules {
 
     #[doc(hidden)]
     fn is_record(record: u128) -> bool;
-    /// The operation that has this record here, with no signature. `key_of` gives the key that an account signs up with.
+    /// The operation that has this record here, with no signature. `keys` has those of the sign-ups that are to come.
     #[doc(hidden)]
     fn of_record(
         record: u128,
         state: &Overlay<Self>,
-        key_of: &dyn Fn(u32) -> Option<Self::Field>,
+        keys: &mut dyn Iterator<Item = Self::Field>,
     ) -> Result<Self::Operation, Invalid>;
 
     /// Those of this many made-up accounts.

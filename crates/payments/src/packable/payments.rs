@@ -62,7 +62,7 @@ impl<F: PaymentField> Packable for F {
         record >> PAYMENT_BITS == RECORD_MARK >> PAYMENT_BITS
     }
 
-    fn of_record(record: u128, state: &Overlay<F>, _: &dyn Fn(u32) -> Option<F>) -> Result<Payment<F>, Invalid> {
+    fn of_record(record: u128, state: &Overlay<F>, _: &mut dyn Iterator<Item = F>) -> Result<Payment<F>, Invalid> {
         let payment = Payment::of_record(record);
         Ok(Payment { nonce: state.funds(payment.from).unwrap_or_default().nonce, ..payment })
     }

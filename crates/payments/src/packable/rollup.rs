@@ -157,13 +157,13 @@ impl Packable for RollupRules {
     fn of_record(
         record: u128,
         state: &Overlay<Self>,
-        key_of: &dyn Fn(u32) -> Option<Fr>,
+        keys: &mut dyn Iterator<Item = Fr>,
     ) -> Result<Operation, Invalid> {
         let mut operation = Operation::of_record(record).ok_or(Invalid::NoRecord)?;
         if operation.kind.is_signed() {
             operation.nonce = state.funds(operation.from).unwrap_or_default().nonce;
         } else if operation.kind == Kind::SignUp {
-            operation.key = key_of(operation.from).ok_or(Invalid::KeyUnknown)?;
+            operation.key = keys.next().ok_or(Invalid::KeyUnknown)?;
         }
         Ok(operation)
     }

@@ -118,8 +118,7 @@ fn the_packer_and_the_gates_take_the_same_operations_and_a_rebuild_takes_them_al
             Err(_) => assert!(!by_the_gates && !is_proven, "{case}"),
         }
         if by_the_gates {
-            let keys =
-                |index| operations.iter().find(|it| (it.kind, it.from) == (Kind::SignUp, index)).map(|it| it.key);
+            let keys = operations.iter().filter(|it| it.kind == Kind::SignUp).map(|it| it.key);
             let mut rebuilt = first.clone();
             let records = Vec::from_iter(operations.iter().map(Operation::record));
             assert_eq!(rebuilt.apply_records_with(&records, keys), Ok(()), "{case}");

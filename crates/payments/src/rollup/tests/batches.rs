@@ -39,6 +39,9 @@ fn request(kind: Kind, account: u32, amount: u64) -> Operation {
 
 /// Every kind, within a leaf, within an entry and across entries.
 fn story() -> [Operation; 11] {
+    let mut numbers = 0..;
+    let numbered =
+        |it: Operation| if it.kind.is_signed() { it } else { Operation { nonce: numbers.next().unwrap(), ..it } };
     [
         request(SignUp, 40, 500),
         signed(Payment, [40, 1], 100, 2, 0),
@@ -52,6 +55,7 @@ fn story() -> [Operation; 11] {
         signed(Payment, [2, 1], 0, 0, 1),
         signed(Payment, [40, 39], 380, 0, 1),
     ]
+    .map(numbered)
 }
 
 fn packing(per_slice: u32, cut: Option<Cut>) -> Packing {
@@ -194,7 +198,7 @@ fn the_tally_passes_through_several_collectors() {
     assert!(circuit.cut_parts().unwrap().0.collectors().len() >= 3);
     for count in [70, 299] {
         let operation = |k: u32| match k % 3 {
-            0 => request(Deposit, 1 + k % 39, k.into()),
+            0 => Operation { nonce: k / 3, ..request(Deposit, 1 + k % 39, k.into()) },
             1 => signed(Withdrawal, [7, 7], 1, 0, k / 3),
             _ => signed(Payment, [30, 1 + k % 29], 0, k % 2, k / 3),
         };
