@@ -43,6 +43,8 @@ export class Owner implements TypedDataSigner {
       name: "the rollup's chain",
       nativeCurrency: { name: "Ether", symbol: "ETH", decimals: 18 },
       rpcUrls: { default: { http: [] } },
+      // The wallet cannot raise a fee later, so it leaves room for six full blocks.
+      fees: { baseFeeMultiplier: 2 },
     });
     this.client = createWalletClient({ account, chain, transport });
     this.address = this.client.account.address;
@@ -83,8 +85,9 @@ export class Owner implements TypedDataSigner {
       throw new Problem(`${this.address} has too little ether on Ethereum for this and its gas`);
     }
     const request = { ...call, abi: ABI, address, value, account: this.client.account };
-    await node.simulateContract(request as never);
-    return request;
+    const gas = await node.estimateContractGas({ ...request, account: this.address } as never);
+    // Others' requests may come first, and a queue that is not empty costs more gas. What is not used is not paid for.
+    return { ...request, gas: gas + gas / 2n };
   }
 
   /** Waits for a block to take the call, and gives the event that shows that it took effect. */

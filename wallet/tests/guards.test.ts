@@ -110,6 +110,26 @@ describe("the wallet", { concurrency: true }, () => {
     assert.equal(await client.getBalance({ address: contract.address }), parseEther("0.6") + 3n * SIGN_UP_FEE);
   });
 
+  it("has gas to spare, for a queue that others have made dearer since the estimate", PATIENT, async (test) => {
+    const { client, as } = await stage(test);
+    const hash = (await as("alice").succeeds("tutti-wallet sign-up 1 2>&1 | grep -o '0x[0-9a-f]\\{64\\}'")) as Hex;
+    const [{ gas }, { gasUsed }] = [
+      await client.getTransaction({ hash }),
+      await client.getTransactionReceipt({ hash }),
+    ];
+    assert.ok(gas > gasUsed + 20_000n, `${gasUsed} of ${gas}`);
+  });
+
+  it("keeps an archive's keys if the node has pruned events", PATIENT, async (test) => {
+    const { node, as } = await stage(test);
+    const fetch = `tutti-wallet fetch --beacon ${node.url} archive`;
+    await as("alice").succeeds(`tutti-wallet sign-up 1 && ${fetch} && grep '"index":1' archive/keys.json`);
+    const before = await as("alice").succeeds("tail -v archive/*");
+    node.answer = ({ method }) => (method === "eth_getLogs" ? { result: [] } : undefined);
+    await as("alice").fails(fetch, /omits some of the contract's events/);
+    assert.equal(await as("alice").succeeds("tail -v archive/*"), before);
+  });
+
   for (const flaw of ["differs", "is guessable"]) {
     it(`keeps a random secret in a private file if a signer's answer ${flaw}`, PATIENT, async (test) => {
       const { chain, client, contract, domain, sequencer, alice, as } = await stage(test);

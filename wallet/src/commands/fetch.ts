@@ -17,6 +17,7 @@ import type { Rollup } from "../rollup.js";
 
 /** A block has fewer events than this. */
 const EVENTS_PER_BLOCK = 1_000_000n;
+const EVENTS_OMITTED = "the node omits some of the contract's events; give another --rpc";
 
 export async function fetchArchive(rollup: Rollup, beaconUrl: URL, archive: string): Promise<void> {
   const { node, read } = rollup;
@@ -26,6 +27,7 @@ export async function fetchArchive(rollup: Rollup, beaconUrl: URL, archive: stri
   }
   // Now, since a node drops a block's state within minutes.
   const end = [await read.root({ blockNumber }), await read.paymentsHash({ blockNumber })];
+  const requestCount = await read.tail({ blockNumber });
   await mkdir(archive, { recursive: true });
 
   let beacon: Beacon | undefined;
@@ -36,7 +38,10 @@ export async function fetchArchive(rollup: Rollup, beaconUrl: URL, archive: stri
     const file = join(archive, `${settled.blockNumber * EVENTS_PER_BLOCK + BigInt(settled.logIndex)}.blobs`);
     if (isEmpty || existsSync(file)) continue;
     // The contract has checked that the batch's blobs are all those of the transaction.
-    const { blobVersionedHashes } = await node.getTransaction({ hash: settled.transactionHash });
+    const { blobVersionedHashes } = await node.getTransaction({
+      blockHash: settled.blockHash,
+      index: settled.transactionIndex,
+    });
     if (!blobVersionedHashes?.length) throw new Problem(`the node omits the blobs of ${settled.transactionHash}`);
     const { timestamp } = await node.getBlock({ blockNumber: settled.blockNumber });
     beacon ??= await Beacon.connect(beaconUrl);
@@ -50,8 +55,8 @@ export async function fetchArchive(rollup: Rollup, beaconUrl: URL, archive: stri
       missing++;
     }
   }
-  if (lastHash !== end[1]) throw new Problem("the node omits some of the contract's events; give another --rpc");
-  await replaceFile(join(archive, "keys.json"), keys(rollup, blockNumber), ORDINARY);
+  if (lastHash !== end[1]) throw new Problem(EVENTS_OMITTED);
+  await replaceFile(join(archive, "keys.json"), keys(rollup, blockNumber, requestCount), ORDINARY);
 
   tell(`Batches fetched: ${fetched}.`);
   if (missing > 0) {
@@ -63,8 +68,12 @@ export async function fetchArchive(rollup: Rollup, beaconUrl: URL, archive: stri
   console.log(end.map((word) => toHex(word, { size: 32 })).join(","));
 }
 
-async function* keys(rollup: Rollup, lastBlock: bigint): AsyncGenerator<string> {
+/** It fails if a node has pruned events, so that the earlier file stays. */
+async function* keys(rollup: Rollup, lastBlock: bigint, requestCount: bigint): AsyncGenerator<string> {
+  let count = 0n;
   for await (const { kind, index, key } of rollup.requests(0n, lastBlock)) {
+    count++;
     if (kind === "sign-up") yield `${JSON.stringify({ index, key: toHex(key, { size: 32 }) })}\n`;
   }
+  if (count !== requestCount) throw new Problem(EVENTS_OMITTED);
 }
