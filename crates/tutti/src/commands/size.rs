@@ -8,23 +8,27 @@ use tutti_circuit::Recipe;
 use tutti_kernels::Backend;
 
 use super::ceremony::curve_at;
-use crate::shape::{Cut, Forecast, Speed};
+use crate::shape::{Cut, Forecast, Gas, Speed};
 use crate::words::counted;
 use crate::{Circuits, CurveName, Fleet, Request, Size, keys};
 
 /// A worker's budget on a machine with 4 GiB for each core.
 const THREAD_MIB_DEFAULT: usize = 3200;
-/// A batch with a fault in it may take this many times as long as a calm one, with its upload.
+/// A batch with a fault in it may take this many times as long as a calm one, with its upload. A fleet has that
+/// many times the cores that its cadence keeps busy, so that it catches up afterwards.
 const FAULT_MARGIN: f64 = 1.25;
 const WORKERS_MAX: u32 = 1 << 14;
 
 #[derive(clap::Args)]
-#[command(after_help = "It makes nothing. Without --workers it finds the fewest that keep the deadline, and without \
-                        --curve it does both curves.")]
+#[command(after_help = "It makes nothing. Without --workers it finds the fewest that keep the deadline and the \
+                        cadence, and without --curve it does both curves.")]
 pub struct Options {
     /// The wait to stay under while machines fail
     #[arg(long, value_name = "SECONDS", default_value = "60", value_parser = positive, conflicts_with = "workers")]
     deadline: f64,
+    /// How often a full batch comes. With this, it also prints the cores that are busy, and the gas
+    #[arg(long, value_name = "SECONDS", value_parser = |text: &str| positive(text).map(Duration::from_secs_f64))]
+    cadence: Option<Duration>,
     /// Keep to the shapes that this ceremony's table serves
     #[arg(long, value_name = "CEREMONY")]
     ceremony: Option<String>,
@@ -155,7 +159,18 @@ impl Options {
         let blobs = if job.blobs { " --blobs" } else { "" };
         println!("Its flags are --curve {curve}{blobs} --slices {} --rows-log2 {}.", shape.slices, shape.rows_log2);
         let speed = speed.map_or_else(|| self.speed(job, circuits), Ok)?;
-        println!("{}", Forecast::new(cut, fleet, speed));
+        let forecast = Forecast::new(cut, fleet, speed);
+        println!("{forecast}");
+        if let Some(cadence) = self.cadence {
+            println!("With a full batch every {} s, expect:", cadence.as_secs_f64());
+            println!("  cores    {:.1} busy, of the fleet's {}", forecast.busy_cores(cadence), fleet.cores);
+            println!("{}", Gas::new(curve, recipe, cadence));
+            if !self.keeps_cadence(&forecast, fleet) {
+                println!(
+                    "warning: these workers are too few for that cadence. Drop --workers to learn how many it needs."
+                );
+            }
+        }
         Ok(())
     }
 
@@ -180,24 +195,32 @@ impl Options {
         Ok(speed)
     }
 
-    /// The smallest fleet that keeps the deadline with no warning, by bisection.
+    fn keeps_cadence(&self, forecast: &Forecast, fleet: Fleet) -> bool {
+        self.cadence.is_none_or(|cadence| forecast.busy_cores(cadence) * FAULT_MARGIN <= f64::from(fleet.cores))
+    }
+
+    /// The smallest fleet that keeps the deadline and the cadence with no warning, by bisection.
     fn fewest(&self, cut_for: Cutter, speed: Speed) -> Result<Fleet> {
         let suffices = |workers| {
             let fleet = self.fleet.of(workers);
             let forecast = Forecast::new(cut_for(fleet)?, fleet, speed);
             let is_in_time = forecast.wait().mul_f64(FAULT_MARGIN) <= Duration::from_secs_f64(self.deadline);
-            anyhow::Ok(is_in_time && forecast.warnings().is_empty())
+            anyhow::Ok(is_in_time && self.keeps_cadence(&forecast, fleet) && forecast.warnings().is_empty())
         };
         let (mut too_few, mut enough) = (0, WORKERS_MAX);
-        ensure!(suffices(enough)?, "no number of these machines is enough; give a later --deadline, or more memory");
+        ensure!(
+            suffices(enough)?,
+            "no number of these machines is enough; give a later --deadline, a longer --cadence, or more memory"
+        );
         while enough - too_few > 1 {
             let middle = too_few.midpoint(enough);
             if suffices(middle)? { enough = middle } else { too_few = middle }
         }
         println!(
-            "To stay under {} s while some machines fail, the job needs {}.",
+            "To stay under {} s while some machines fail, the job needs {}.{}",
             self.deadline,
-            counted(enough, "worker")
+            counted(enough, "worker"),
+            self.cadence.map_or("", |_| " To outlast the loss of a zone, have that many outside each zone.")
         );
         Ok(self.fleet.of(enough))
     }

@@ -72,14 +72,24 @@ impl Forecast {
     pub fn wait(&self) -> Duration {
         let Fleet { workers, threads, cores, .. } = self.fleet;
         let slices = f64::from(self.cut.shape.active);
-        let proving_seconds = self.cpu_seconds() * self.shifted_keys_cost() * self.sharing_cost();
-        let cpu_seconds = proving_seconds + self.cut.extra_witness_time.as_secs_f64();
+        let cpu_seconds = self.core_time().as_secs_f64();
         let balanced = cpu_seconds / f64::from(cores);
         let slice_seconds = cpu_seconds / slices;
         // A lone worker waits for no other.
         let tail_slices = if workers == 1 { 0.0 } else { TAIL_SLICES };
         let tail = tail_slices * slice_seconds / f64::from(threads.min(cores.div_ceil(workers)));
         Duration::from_secs_f64(balanced + tail + slices * COMBINING_SECONDS)
+    }
+
+    /// What a full batch takes of all the workers' cores together.
+    fn core_time(&self) -> Duration {
+        let proving_seconds = self.cpu_seconds() * self.shifted_keys_cost() * self.sharing_cost();
+        Duration::from_secs_f64(proving_seconds) + self.cut.extra_witness_time
+    }
+
+    /// How many cores a full batch at this cadence keeps busy.
+    pub fn busy_cores(&self, cadence: Duration) -> f64 {
+        self.core_time().div_duration_f64(cadence)
     }
 
     /// How many times as long a slice takes once its worker has had the idle time to make the shifted copies that fit.

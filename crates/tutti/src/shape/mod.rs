@@ -7,6 +7,7 @@
 mod cut;
 mod fleet;
 mod forecast;
+mod gas;
 mod speed;
 
 use std::ops::RangeInclusive;
@@ -15,6 +16,7 @@ pub use cut::{Cut, Size};
 pub use fleet::Fleet;
 pub use forecast::Forecast;
 use forecast::MACHINE_BYTES_AIM;
+pub use gas::Gas;
 pub use speed::{SAMPLE_ROWS_LOG2, Speed};
 
 /// In slices smaller than these, the messages and the MSMs' buckets cost more than the rows.

@@ -20,6 +20,33 @@ fn sizing_says_what_the_real_batch_needs_and_makes_nothing() {
     assert_eq!(std::fs::read_dir(dir.path()).unwrap().count(), 0);
 }
 
+#[test]
+fn a_cadence_gives_the_machines_the_cores_and_the_gas() {
+    let dir = Folder::new();
+    let job = "size --row-time 7 --curve bn254 --circuit random --rows 2^28 --threads 8";
+    let size = |flags: &str| succeeds(&mut tutti(dir.path(), &format!("{job} {flags}")));
+    for cadence in [6.0, 12.0] {
+        let said = size(&format!("--cadence {cadence} --deadline 1000"));
+        let [workers, busy] = ["the job needs ", "cores    "].map(|words| number_after(&said, words));
+        let rows_alone = f64::from(1 << 28) * 7e-6 / cadence;
+        assert!((0.9..1.2).contains(&(busy / rows_alone)) && (1.25..1.4).contains(&(8.0 * workers / busy)), "{said}");
+        assert!(said.contains("438 thousand to verify") && !said.contains("warning"), "{said}");
+        assert!((number_after(&said, "ether    ") - 0.000438 * 86_400.0 / cadence).abs() < 0.01, "{said}");
+        assert!(size(&format!("--cadence {cadence} --workers {}", workers - 2.0)).contains("too few for that cadence"));
+    }
+    fails_saying(&mut tutti(dir.path(), &format!("{job} --cadence 0")), "give a number from");
+}
+
+/// The gas that `tutti size` expects of a full batch of this job.
+pub fn expected_gas(job: &str) -> f64 {
+    let flags = format!("size {job} --rows-log2 18 --workers 64 --row-time 7 --cadence 12");
+    number_after(&succeeds(&mut tutti(Folder::new().path(), &flags)), "gas      about ") * 1000.0
+}
+
+fn number_after(text: &str, words: &str) -> f64 {
+    text.split_once(words).expect(text).1.split(' ').next().unwrap().parse().expect(text)
+}
+
 #[tokio::test]
 async fn keys_that_were_picked_for_one_fleet_serve_a_quarter_of_it_and_twice_as_many() {
     let mut dir = Folder::new();

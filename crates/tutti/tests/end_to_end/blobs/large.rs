@@ -85,6 +85,9 @@ async fn batches_settle_up_to_and_past_a_blobs_end() {
         let gas = chain.settle(&Transaction::new(&receipt, blobs.bytes(), &blobs.openings())).await.unwrap();
         println!("{payments} payments: {gas} gas");
         assert!(gas <= 850_000);
+        // The first batch costs more, since it fills empty storage.
+        let expected = crate::shape::expected_gas(&format!("--curve bls12-381 --blobs --payments {payments}"));
+        assert!(id == 1 || (0.97..1.03).contains(&(gas as f64 / expected)), "`tutti size` expects {expected} gas");
         rebuilt.apply_records(&records).unwrap();
         assert!(rebuilt == state);
     }
