@@ -13,7 +13,7 @@
 //! | A slot mints or steals | all of the circuit's |
 //! | A signature is replayed | `a_batch_counts_once_…`; `real_proofs::after_lies_…`; the circuit's `a_signed_operation_needs_…` |
 //! | A recipient reverts or re-enters | `a_recipient_that_reverts_…` |
-//! | A reorg undoes a deposit | `proofs_in_flight_outlive_a_reorg_…`; `game` |
+//! | A reorg undoes a deposit | `proofs_in_flight_outlive_a_reorg_…`; `game`; `a_reorg_costs_nothing_before_finality_…`, in `examples/sequencer/tests/rollup/chain.rs` |
 //! | A reorg reassigns an index | `only_the_owner_uses_an_index_…`; `game`; "pays only an index that …", in `wallet/tests/guards.test.ts` |
 //! | The operator censors or vanishes | `a_request_that_waits_…` |
 //! | An escape counts twice | `an_escape_counts_once_…` |
