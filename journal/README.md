@@ -128,6 +128,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [A playbook and a chart deploy it](deployment.md) | operators already run Ansible or Kubernetes | two sets of files to keep, and to test |
 | [The chart's workers are a Deployment, and a pod of our own sets their number](chart.md) | a StatefulSet took a minute to replace each worker, and a count in a manifest has two owners | one more pod, and each new worker fetches its keys afresh |
 | [The settler stores nothing, and each step's nonce follows from the chain](settler.md) | a crash, a rival and a reorg are then one case | the operator's account may send nothing else |
+| [The wallet believes only the chain, and counts its own nonces](wallet.md) | a sequencer could otherwise have a payment signed twice | on a new computer, the user confirms the nonce once |
 | [One command runs 1,000 real workers on one host](local-cluster.md) | tests should run what a fleet runs | measures that only a crowded host needs |
 
 | Evidence | Because | The price |

@@ -250,3 +250,15 @@ tests:
       - expr: count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[1h]))
         eval_time: 28m
         exp_samples: [{ labels: '{alertname="TuttiSettlerFailing"}', value: 1 }]
+
+  - name: a request that is an hour old is noticed, and an empty queue of requests is not
+    interval: 1m
+    input_series:
+      - { series: 'tutti_settler_oldest_request_time_seconds{job="settler", queue="late"}', values: "0x9 600x70 0x10" }
+      - { series: 'tutti_settler_oldest_request_time_seconds{job="settler", queue="empty"}', values: "0x90" }
+    promql_expr_test:
+      - { expr: "count(ALERTS)", eval_time: 70m, exp_samples: [] }
+      - expr: count by (alertname, queue) (ALERTS)
+        eval_time: 71m
+        exp_samples: [{ labels: '{alertname="TuttiRequestWaiting", queue="late"}', value: 1 }]
+      - { expr: "count(ALERTS)", eval_time: 85m, exp_samples: [] }

@@ -213,3 +213,11 @@ groups:
         annotations:
           summary: The settler {{ $labels.instance }} is down, or cannot do its work. Its log says why.
           runbook_url: docs/operating/runbook.md#tuttisettlerfailing
+
+      # By the request's own time, so that it fires even if the settler's node has stopped since.
+      - alert: TuttiRequestWaiting
+        expr: max by (job, queue) (time() - (tutti_settler_oldest_request_time_seconds > 0)) > 3600
+        labels: { severity: page }
+        annotations:
+          summary: A user's request to {{ $labels.queue }} has waited {{ $value | humanizeDuration }}. After 7 days the contract freezes for good.
+          runbook_url: docs/operating/runbook.md#tuttirequestwaiting
