@@ -117,11 +117,18 @@ export class Rollup {
 
   /** It is the one after `lastBlock` if all are earlier. */
   private async firstBlockSince(time: bigint, lastBlock: bigint): Promise<bigint> {
+    const isEarlier = async (blockNumber: bigint) => (await this.node.getBlock({ blockNumber })).timestamp < time;
     let [low, high] = [0n, lastBlock + 1n];
     while (low < high) {
-      const blockNumber = (low + high) / 2n;
-      const { timestamp } = await this.node.getBlock({ blockNumber });
-      [low, high] = timestamp < time ? [blockNumber + 1n, high] : [low, blockNumber];
+      const middle = (low + high) / 2n;
+      // Nodes may drop old blocks (EIP-4444).
+      [low, high] = (await isEarlier(middle).catch(() => true)) ? [middle + 1n, high] : [low, middle];
+    }
+    // This one block shows that no refusal has misled the search.
+    if (low > 0n && !(await isEarlier(low - 1n).catch(() => false))) {
+      throw new Problem(
+        "the node does not give blocks as old as the rollup's requests; try again, or give another --rpc",
+      );
     }
     return low;
   }

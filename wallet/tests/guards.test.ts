@@ -130,6 +130,24 @@ describe("the wallet", { concurrency: true }, () => {
     assert.equal(await as("alice").succeeds("tail -v archive/*"), before);
   });
 
+  it("needs no block from long before the rollup's first request", PATIENT, async (test) => {
+    const { client, node, as } = await stage(test);
+    await client.mine({ blocks: 300, interval: 1 });
+    let oldestKept = await client.getBlockNumber();
+    await client.mine({ blocks: 2, interval: 1 });
+    node.answer = ({ method, params }) =>
+      method === "eth_getBlockByNumber" && Number(params?.[0]) < oldestKept
+        ? { error: { code: 4444, message: "pruned history unavailable" } }
+        : undefined;
+    await as("alice").succeeds("tutti-wallet sign-up 1");
+    assert.match(await as("alice").succeeds("tutti-wallet balance --dir elsewhere"), /Waiting +request 0/);
+
+    // With the request's own block gone, it cannot know that it has no account.
+    await client.mine({ blocks: 2, interval: 1 });
+    oldestKept = await client.getBlockNumber();
+    await as("alice").fails("tutti-wallet sign-up 1 --dir third", /does not give blocks as old/);
+  });
+
   for (const flaw of ["differs", "is guessable"]) {
     it(`keeps a random secret in a private file if a signer's answer ${flaw}`, PATIENT, async (test) => {
       const { chain, client, contract, domain, sequencer, alice, as } = await stage(test);
