@@ -67,6 +67,14 @@ export function parseWhole(text: string, name: string, bits: number): number {
   return Number(text);
 }
 
+/** A state of the rollup, as `fetch` prints it. */
+export function parseCheckpoint(text: string): string {
+  if (!/^0x[0-9a-f]{64},0x[0-9a-f]{64}$/i.test(text.trim())) {
+    throw new Problem("--after must be ROOT,PAYMENTS_HASH, each as 0x and 64 hex digits");
+  }
+  return text.trim().toLowerCase();
+}
+
 export function parseUrl(text: string, name: string): URL {
   const url = URL.canParse(text) ? new URL(text) : undefined;
   if (url?.protocol !== "http:" && url?.protocol !== "https:") {

@@ -12,7 +12,7 @@ import { escapeAndRefund, parsePath } from "./commands/escape.js";
 import { fetchArchive } from "./commands/fetch.js";
 import { claim, deposit, exit, signUp } from "./commands/requests.js";
 import { pay, type Terms, withdraw } from "./commands/signed.js";
-import { parseAddress, parseAmount, parseFee, parseRecipient, parseUrl, parseWhole } from "./input.js";
+import { parseAddress, parseAmount, parseCheckpoint, parseFee, parseRecipient, parseUrl, parseWhole } from "./input.js";
 import { NONCE_BITS } from "./operation.js";
 import { OPTIONS, openRollup, openWallet, type Settings, sequencerUrl } from "./settings.js";
 
@@ -94,9 +94,11 @@ program
   .command("fetch <archive>")
   .description("add the finalized batches' blobs to a folder, and print the --ends-at of `tutti rollup rebuild`")
   .addOption(new Option("--beacon <url>", "a beacon node, or an archive").env("TUTTI_BEACON").makeOptionMandatory())
-  .action(async (archive: string, { beacon }: { beacon: string }) => {
+  .option("--after <root,hash>", "only the batches that follow a state which you have")
+  .action(async (archive: string, { beacon, after }: { beacon: string; after?: string }) => {
+    const start = after === undefined ? undefined : parseCheckpoint(after);
     const url = parseUrl(beacon, "--beacon");
-    await fetchArchive(await openRollup(settings()), url, archive);
+    await fetchArchive(await openRollup(settings()), url, archive, start);
   });
 program
   .command("escape")

@@ -26,16 +26,17 @@ describe("the wallet", { concurrency: true }, () => {
   });
 
   it("pays only an index that the finalized block gives to the named owner", PATIENT, async (test) => {
-    const { client, contract, derivation, domain, node, sequencer, alice, bob, treasury, as } = await stage(test);
+    const { client, contract, derivation, domain, node, sequencer, alice, bob, treasury, as, prepareReorg } =
+      await stage(test);
     const payer = as("treasury");
     await payer.succeeds("tutti-wallet sign-up 1");
     node.finalBlock = await client.getBlockNumber();
-    const id = await client.snapshot();
+    const reorg = await prepareReorg();
     assert.equal(await as("alice").succeeds("tutti-wallet sign-up 0.5"), `2:${alice.address}`);
     await payer.fails(`tutti-wallet pay 2:${alice.address} 0.1`, /account 2 has no owner in the finalized block/);
 
     // A reorg swaps two sign-ups, and is then final.
-    await client.revert({ id });
+    await reorg();
     assert.equal(await as("bob").succeeds("tutti-wallet sign-up 0.5"), `2:${bob.address}`);
     const { x } = await deriveKey(alice, derivation);
     await contract.write.signUp([x], { account: alice, value: SIGN_UP_FEE });

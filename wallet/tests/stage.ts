@@ -55,10 +55,38 @@ export async function stage(test: TestContext) {
   const variables = { TUTTI_RPC: node.url, TUTTI_CONTRACT: address, TUTTI_SEQUENCER: sequencerUrl };
   const as = (name: string) => new Shell(programs, { ...variables, TUTTI_KEY_FILE: `${name}.key` });
 
+  /** Anvil would take a snapshot, or go back to one, in the middle of a block. */
+  async function betweenBlocks<T>(work: () => Promise<T>): Promise<T> {
+    await client.setIntervalMining({ interval: 0 });
+    await client.mine({ blocks: 1 });
+    return work().finally(() => client.setIntervalMining({ interval: 1 }));
+  }
+
+  /** Gives a function that undoes every block from now on. */
+  async function prepareReorg(): Promise<() => Promise<void>> {
+    const id = await betweenBlocks(() => client.snapshot());
+    return () => betweenBlocks(() => client.revert({ id }));
+  }
+
   async function freeze(): Promise<void> {
     await client.increaseTime({ seconds: WEEK_SECONDS + 1 });
     await programs.until(() => contract.read.frozen());
   }
 
-  return { programs, chain, client, contract, derivation, domain, node, sequencer, alice, bob, treasury, as, freeze };
+  return {
+    programs,
+    chain,
+    client,
+    contract,
+    derivation,
+    domain,
+    node,
+    sequencer,
+    alice,
+    bob,
+    treasury,
+    as,
+    prepareReorg,
+    freeze,
+  };
 }

@@ -45,8 +45,16 @@ it("gives everyone their ether after the worst day", PATIENT, async (test) => {
     bob.shell.succeeds(`tutti-wallet pay 0:${treasuryOwner} 0.02 ${FEE}`),
     carol.shell.succeeds(`tutti-wallet withdraw 0.5 ${FEE}`),
   ]);
-  const feesReach = (ether: string) => programs.until(async () => (await owedTo(0)) === parseEther(ether));
+  async function feesReach(ether: string) {
+    await programs.until(async () => (await owedTo(0)) === parseEther(ether));
+    // Anvil answers from a block that it is still making.
+    const last = await client.getBlockNumber();
+    await programs.until(async () => (await client.getBlockNumber()) > last);
+  }
   await feesReach("0.006");
+  const beacon = await serveBeacon(chain);
+  const early = await stranger.succeeds(`tutti-wallet fetch --beacon ${beacon} early`);
+  await stranger.succeeds(`tutti rollup rebuild --state early.state --ends-at ${early} early`);
 
   // The operator takes no more requests, but goes on settling payments.
   operatorsView.finalBlock = await client.getBlockNumber();
@@ -68,7 +76,6 @@ it("gives everyone their ether after the worst day", PATIENT, async (test) => {
   );
 
   // A stranger keeps only true blobs, and all of those, while a beacon node still has them.
-  const beacon = await serveBeacon(chain);
   const lies: ((blob: string) => Answer)[] = [
     (blob) => [200, { data: [blob.replace(/.$/, (digit) => (digit === "0" ? "1" : "0"))] }],
     (blob) => [200, { data: [`0xff${blob.slice(4)}`] }],
@@ -82,6 +89,15 @@ it("gives everyone their ether after the worst day", PATIENT, async (test) => {
   const kept = Number(await stranger.succeeds("ls archive/*.blobs | wc -l"));
   await stranger.succeeds(`tutti-wallet fetch --beacon ${beacon} archive`);
   assert.equal(Number(await stranger.succeeds("ls archive/*.blobs | wc -l")), kept + 2);
+
+  // An earlier state needs only the one batch that followed it.
+  const fetchAfter = `tutti-wallet fetch --beacon ${beacon} --after`;
+  await stranger.fails(`${fetchAfter} ${early} archive`, /give a new folder/);
+  await stranger.fails(`${fetchAfter} ${early.split(",").reverse()} recent`, /no finalized batch ends at --after/);
+  await stranger.succeeds(
+    `tutti rollup rebuild --state early.state --ends-at "$(${fetchAfter} ${early} recent)" recent`,
+  );
+  assert.equal(await stranger.succeeds("ls recent/*.blobs | wc -l"), "1");
 
   // A week later the blobs are gone from the network, and the contract is frozen.
   await alice.shell.fails("tutti-wallet escape --refunds-only", /not frozen/);

@@ -19,7 +19,8 @@ import type { Rollup } from "../rollup.js";
 const EVENTS_PER_BLOCK = 1_000_000n;
 const EVENTS_OMITTED = "the node omits some of the contract's events; give another --rpc";
 
-export async function fetchArchive(rollup: Rollup, beaconUrl: URL, archive: string): Promise<void> {
+/** With `after`, the archive has only the batches that follow that state. */
+export async function fetchArchive(rollup: Rollup, beaconUrl: URL, archive: string, after?: string): Promise<void> {
   const { node, read } = rollup;
   const blockNumber = await rollup.finalBlock();
   if (!(await node.getCode({ address: rollup.address, blockNumber }))) {
@@ -32,10 +33,16 @@ export async function fetchArchive(rollup: Rollup, beaconUrl: URL, archive: stri
 
   let beacon: Beacon | undefined;
   let [lastHash, fetched, missing] = [0n, 0, 0];
+  let isSkipping = after !== undefined && !after.endsWith(word(0n));
   for await (const settled of rollup.settlements(blockNumber)) {
     const isEmpty = settled.args.paymentsHash === lastHash;
     lastHash = settled.args.paymentsHash;
     const file = join(archive, `${settled.blockNumber * EVENTS_PER_BLOCK + BigInt(settled.logIndex)}.blobs`);
+    if (isSkipping) {
+      if (existsSync(file)) throw new Problem("the archive has batches from before --after; give a new folder");
+      isSkipping = after !== `${word(settled.args.root)},${word(lastHash)}`;
+      continue;
+    }
     if (isEmpty || existsSync(file)) continue;
     // The contract has checked that the batch's blobs are all those of the transaction.
     const { blobVersionedHashes } = await node.getTransaction({
@@ -56,16 +63,22 @@ export async function fetchArchive(rollup: Rollup, beaconUrl: URL, archive: stri
     }
   }
   if (lastHash !== end[1]) throw new Problem(EVENTS_OMITTED);
+  if (isSkipping) throw new Problem("no finalized batch ends at --after");
   await replaceFile(join(archive, "keys.json"), keys(rollup, blockNumber, requestCount), ORDINARY);
 
   tell(`Batches fetched: ${fetched}.`);
   if (missing > 0) {
     throw new Problem(
-      `batches missing: ${missing}. Nodes drop blobs after about 18 days, so run this again with an archive's --beacon`,
+      `batches missing: ${missing}. Nodes drop blobs after about 18 days, so give an archive's --beacon. ` +
+        "If you have a later state, name it with --after",
     );
   }
   if ((await read.paymentsHash()) !== end[1]) tell("Later batches are settled, but not final yet.");
-  console.log(end.map((word) => toHex(word, { size: 32 })).join(","));
+  console.log(end.map(word).join(","));
+}
+
+function word(value: bigint): string {
+  return toHex(value, { size: 32 });
 }
 
 /** It fails if a node has pruned events, so that the earlier file stays. */
@@ -73,7 +86,7 @@ async function* keys(rollup: Rollup, lastBlock: bigint, requestCount: bigint): A
   let count = 0n;
   for await (const { kind, index, key } of rollup.requests(0n, lastBlock)) {
     count++;
-    if (kind === "sign-up") yield `${JSON.stringify({ index, key: toHex(key, { size: 32 }) })}\n`;
+    if (kind === "sign-up") yield `${JSON.stringify({ index, key: word(key) })}\n`;
   }
   if (count !== requestCount) throw new Problem(EVENTS_OMITTED);
 }
