@@ -270,6 +270,12 @@ class Clients:
     def status(self):
         return self.api.ask_any("/v1/status") or {}
 
+    def leader_refuses(self) -> bool:
+        """Whether the leader says that it refuses batches. A standby also says so when only it would refuse them."""
+        statuses = (self.api.get(at, "/v1/status") for at in range(len(self.api.urls)))
+        own = (it.body for it in statuses if it.status == 200 and it.body["name"] == it.body["leader"])
+        return not next(own, {"admitting": True})["admitting"]
+
     def insist_on_status(self) -> dict[str, Any]:
         """For a step that needs a status. No coordinator may have one for a few seconds, as during an election."""
         status: dict[str, Any] = {}

@@ -492,7 +492,7 @@ def held_batch(dealer):
                 worker.signal(signal.SIGSTOP)
             clients.send(batch, "keyed", rewind=True)
             is_saved = lambda: clients.last_acknowledged > newest
-            is_decided = lambda: is_saved() or clients.status().get("admitting") is False
+            is_decided = lambda: is_saved() or clients.leader_refuses()
             dealer.record.demand("P1", "a batch is acknowledged, or rightly refused", is_decided, RECOVERY_S_MAX)
             if is_held := is_saved():
                 break
@@ -643,8 +643,7 @@ def lose_one_too_many(dealer):
     with dealer.workers_lock:
         victims = dealer.busy_workers(len(dealer.cluster.workers) - floor + 1)
         kill(victims)
-        refusing = lambda: clients.status().get("admitting") is False
-        dealer.record.demand("P6", f"batches are refused during {dealer.name}", refusing, trials.NOTICE_S_MAX)
+        dealer.record.demand("P6", f"batches are refused during {dealer.name}", clients.leader_refuses, trials.NOTICE_S_MAX)
         for at in range(len(clients.api.urls)):
             clients.api.post(at, clients.supply.last, clients.new_key(), REWIND, too_few_workers=True)
         dealer.demand_ready()

@@ -18,14 +18,18 @@ ANSWER_S_MAX = 30
 class Claim(NamedTuple):
     ready: bool
     admitting: bool
+    is_backlog_full: bool = False
 
 
 def is_true(claim: Claim, upload: Answer) -> bool:
-    """A coordinator may be ready while the fleet or the backlog refuses batches, and a backlog can fill at any time."""
+    """A coordinator may be ready while the fleet or the backlog refuses batches, and a full backlog can have room at any time.
+
+    Only the leader says 429, so the coordinator has passed that upload on. A 429 that the status did not foretell shows nothing.
+    """
     if upload.status == 202:
-        return claim.ready and claim.admitting
+        return claim.ready and (claim.admitting or claim.is_backlog_full)
     if upload.status == 429:
-        return True
+        return claim.ready and not claim.admitting
     is_for_the_fleet = upload.status == 503 and "worker" in upload.body["detail"]
     return not claim.admitting and (is_for_the_fleet or not claim.ready)
 
@@ -33,8 +37,8 @@ def is_true(claim: Claim, upload: Answer) -> bool:
 def claim_of(clients: Clients, at: int) -> Claim:
     ready, status = clients.api.get(at, "/readyz"), clients.api.get(at, "/v1/status")
     body: dict[str, Any] = status.body if status.status == 200 else {"admitting": False, "problems": []}
-    will_have_room = any("the backlog is full" in problem for problem in body["problems"])
-    return Claim(ready.status == 200, body["admitting"] or will_have_room)
+    is_backlog_full = any("the backlog is full" in problem for problem in body["problems"])
+    return Claim(ready.status == 200, body["admitting"], is_backlog_full)
 
 
 def tells_the_truth(clients: Clients, at: int) -> bool:

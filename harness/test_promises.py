@@ -127,9 +127,10 @@ class Readiness(unittest.TestCase):
     def test_only_claims_that_fit_the_upload_are_true(self):
         def true_claims(status, detail=""):
             claims = (readiness.Claim(ready, admitting) for ready in (False, True) for admitting in (False, True))
-            return [claim for claim in claims if readiness.is_true(claim, Answer(status, {"detail": detail}))]
+            return [claim[:2] for claim in claims if readiness.is_true(claim, Answer(status, {"detail": detail}))]
 
         self.assertEqual(true_claims(202), [(True, True)])
+        self.assertEqual(true_claims(429), [(True, False)])
         self.assertEqual(true_claims(None), [(False, False)])
         self.assertEqual(true_claims(503, "the archive fails"), [(False, False)])
         self.assertEqual(true_claims(503, "too few workers"), [(False, False), (True, False)])

@@ -96,8 +96,7 @@ def outage(dealer):
     record.demand("P1", "a batch is acknowledged", lambda: clients.last_acknowledged > newest, RECOVERY_S_MAX)
     victims = dealer.strike(dealer.busy_workers(len(dealer.cluster.workers) - needed + 1))
     kill(victims)
-    refusing = lambda: clients.status().get("admitting") is False
-    record.demand("P6", "the status says that batches are refused", refusing, NOTICE_S_MAX)
+    record.demand("P6", "the status says that batches are refused", clients.leader_refuses, NOTICE_S_MAX)
     for at in range(len(clients.api.urls)):
         clients.api.post(at, clients.supply.valid(), clients.new_key(), too_few_workers=True)
         clients.api.post(at, *clients.keyed[-1])

@@ -121,6 +121,11 @@ impl Problem {
     pub fn public(self) -> Self {
         Problem { is_public: true, ..self }
     }
+
+    /// What any caller may be told.
+    pub fn public_detail(&self) -> &str {
+        if self.is_public { &self.detail } else { WITHHELD }
+    }
 }
 
 /// The response is fit for any caller. It carries the problem, so that `api::gate` can tell an operator more.
@@ -135,7 +140,7 @@ impl IntoResponse for Problem {
             kind: "about:blank".into(),
             title: self.status.canonical_reason().unwrap_or_default().into(),
             status: self.status.as_u16(),
-            detail: if self.is_public { self.detail.clone() } else { WITHHELD.into() },
+            detail: self.public_detail().into(),
             last_accepted,
             last_proof,
         };

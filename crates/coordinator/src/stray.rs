@@ -25,8 +25,13 @@ pub(crate) fn why_in_doubt(node: &Node) -> Option<&'static str> {
     (awaits_worker(node) || is_unused(node)).then_some(MAY_BE_STRAY)
 }
 
+/// Why a load balancer should prefer any other coordinator.
+pub(crate) fn why_unready(node: &Node) -> Option<&'static str> {
+    why_unserved(node).or_else(|| awaits_worker(node).then_some(MAY_BE_STRAY))
+}
+
 /// Whether this is a lone coordinator that needs workers, and has had none since this process started.
-pub(crate) fn awaits_worker(node: &Node) -> bool {
+fn awaits_worker(node: &Node) -> bool {
     node.options.coordinators.len() <= 1 && node.options.workers_needed > 0 && !node.workers.has_any_served()
 }
 

@@ -15,7 +15,7 @@ use tutti_records::{DEFAULT_QUEUE, LedgerId};
 
 use super::access::{Caller, authorize, split_path};
 use super::call::Answer;
-use super::forward;
+use super::{forward, readiness};
 use super::shares::Share;
 use crate::node::Node;
 use crate::problem::Problem;
@@ -157,20 +157,12 @@ fn check_started(node: &Node) -> Answer<()> {
 
 /// `GET /readyz`, for a load balancer. It needs no token, so it costs the ledger nothing and gives no details. A caller
 /// with a token is told the coordinator's role.
-///
-/// Too few workers, or a full backlog, leave a coordinator ready: they are the same on all, and outcomes can be read.
 pub(super) async fn readyz(State(node): State<Arc<Node>>, caller: Option<Extension<Caller>>) -> Answer<Response> {
-    if node.watchdog.is_stalled() {
-        return Err(Problem::unavailable("this coordinator is stuck, and will restart; ask another").public());
-    }
-    let detail = "this coordinator cannot use the ledger; ask another, and run `tutti status`";
-    let is_ready = node.has_started()
-        && node.contact.is_working()
-        && node.ledger.health().trouble.is_none()
-        && node.why_out_of_service().is_none()
-        && stray::why_unserved(&node).is_none()
-        && !stray::awaits_worker(&node);
-    let answer = healthy_if(is_ready, detail)?;
+    let detail = match node.watchdog.is_stalled() {
+        true => "this coordinator is stuck, and will restart; ask another",
+        false => "this coordinator cannot use the ledger; ask another, and run `tutti status`",
+    };
+    let answer = healthy_if(readiness::why_unready(&node).is_none(), detail)?;
     Ok((caller.map(|_| [(ROLE_HEADER, role(&node).name())]), answer).into_response())
 }
 

@@ -17,6 +17,7 @@ mod outcomes;
 mod parameters;
 mod pass_on;
 mod queues;
+mod readiness;
 mod repeat;
 mod resume;
 mod shares;
@@ -30,11 +31,13 @@ use std::time::Duration;
 
 use axum::http::request::Parts;
 use axum::http::{HeaderName, HeaderValue, StatusCode, header};
-use axum::routing::{get, post, put};
+use axum::routing::{MethodRouter, get, post, put};
 use axum::{Router, middleware};
 use tower_http::cors::{AllowOrigin, CorsLayer};
+use tutti_api::{Queue, Snapshot, Status};
 
 pub(crate) use self::connection::{Standbys, serve};
+use self::readiness::TellsOfAdmission;
 use crate::node::Node;
 use crate::problem::Problem;
 
@@ -42,13 +45,13 @@ const OPENAPI: &str = include_str!("../../openapi.yaml");
 
 pub(crate) fn routes(node: Arc<Node>) -> Router {
     Router::new()
-        .route("/v1/cluster", get(status::snapshot))
         .route("/v1/workers/{name}/drain", post(workers::drain))
         .route("/v1/workers/{name}/revoke", post(workers::revoke))
-        .route("/v1/queues", get(queues::list))
         .route("/v1/queues/{queue}", put(queues::add).patch(queues::set).delete(queues::remove))
         // Only the leader can answer the routes above this line.
         .route_layer(middleware::from_fn_with_state(node.clone(), forward::to_leader))
+        .route("/v1/cluster", of_admission::<Snapshot>(get(status::snapshot), &node))
+        .route("/v1/queues", of_admission::<Vec<Queue>>(get(queues::list), &node))
         .route("/v1/trial", post(resume::trial))
         .merge(routes_of_a_queue("/v1", &node))
         .merge(routes_of_a_queue("/v1/queues/{queue}", &node))
@@ -73,7 +76,6 @@ pub(crate) fn routes(node: Arc<Node>) -> Router {
 fn routes_of_a_queue(prefix: &str, node: &Arc<Node>) -> Router<Arc<Node>> {
     let at = |path: &str| format!("{prefix}{path}");
     Router::new()
-        .route(&at("/status"), get(status::status))
         .route(&at("/batches/{id}/timeline"), get(status::timeline))
         .route(&at("/batches/{id}/cancel"), post(cancel::cancel))
         .route(&at("/keys"), get(keys::list))
@@ -82,6 +84,7 @@ fn routes_of_a_queue(prefix: &str, node: &Arc<Node>) -> Router<Arc<Node>> {
         .route(&at("/keys/{name}/remove"), post(keys::remove))
         // Only the leader can answer the routes above this line.
         .route_layer(middleware::from_fn_with_state(node.clone(), forward::to_leader))
+        .route(&at("/status"), of_admission::<Status>(get(status::status), node))
         .route(&at("/batches"), post(submit::submit))
         .route(&at("/batches/{id}"), get(outcomes::batch).put(submit::submit))
         .route(&at("/batches/{id}/receipt"), get(outcomes::receipt))
@@ -91,6 +94,15 @@ fn routes_of_a_queue(prefix: &str, node: &Arc<Node>) -> Router<Arc<Node>> {
         .route(&at("/outcomes/stream"), get(outcomes::stream))
         .route(&at("/key"), get(keys::verifying_key))
         .route(&at("/verifying-keys"), get(keys::verifying_keys))
+}
+
+/// A route that only the leader can answer, and whose answer says whether batches are admitted.
+fn of_admission<T: TellsOfAdmission + 'static>(
+    route: MethodRouter<Arc<Node>>,
+    node: &Arc<Node>,
+) -> MethodRouter<Arc<Node>> {
+    let route = route.route_layer(middleware::from_fn_with_state(node.clone(), forward::to_leader));
+    route.route_layer(middleware::from_fn_with_state(node.clone(), readiness::correct::<T>))
 }
 
 /// Lets a page of any origin read `/v1`, so that a dashboard from one coordinator can go on reading from another. That

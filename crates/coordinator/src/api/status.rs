@@ -40,9 +40,6 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
     }
     leader.add_own_refusals(&overview, &mut own);
     complete(&leader, &overview, &mut queues);
-    // A standby that cannot use the ledger passes no upload on.
-    let is_asker_cut_off = OtherCoordinator::all(&health)
-        .any(|other| Some(&other.record.name) == caller.via.as_ref() && other.peer.trouble.is_some());
     let current = &record.sets[record.sets.current];
     let keys = node.keyring.get(current).and_then(Result::ok);
     let status = Status {
@@ -50,10 +47,10 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
         leader: node.name.clone(),
         epoch: leader.term.epoch(),
         queue: own.name,
-        admitting: own.admitting && !is_asker_cut_off,
+        admitting: own.admitting,
         deadline_ms: u64::from(own.deadline_s.unwrap_or(0)) * 1000,
         deadlines_missed: own.deadlines_missed,
-        ready: summary.ready && !is_asker_cut_off,
+        ready: summary.ready,
         workers: Workers {
             alive: summary.alive,
             needed: summary.needed,

@@ -17,7 +17,7 @@ use super::call::{Answer, Call};
 use super::delivery::deliver;
 use super::pass_on::AGE;
 use super::repeat::Repeat;
-use super::resume;
+use super::{readiness, resume};
 use crate::problem::Problem;
 use crate::upload::{IdempotencyKey, Prefix, QueueUploads, Received, Terms, Upload};
 
@@ -38,8 +38,8 @@ async fn receive(call @ Call { node, queue, .. }: &Call, body: Body) -> Answer<R
     let (mut terms, view) = (call.terms()?, node.confirmed()?);
     let prefix = resume::prefix(call, &terms).await?;
     let (length, body) = (rest.map(|rest| rest.saturating_add(prefix.len())), (prefix, body));
-    // A standby that cannot use the ledger says so on `/readyz`. It could not tell what became of an upload whose leader is lost.
-    let may_be_cut_off = node.leader().is_none() && node.ledger.health().trouble.is_some();
+    // The fresh check refuses at once if the archive is known to be out of reach.
+    let may_be_cut_off = readiness::why_not_passing_on(node).is_some();
     let uploads = match uploads_of(call, &view) {
         Ok(uploads) if !may_be_cut_off && length.is_none_or(|bytes| uploads.fits(bytes)) => uploads,
         _ => fresh_uploads(call).await?,
@@ -52,6 +52,7 @@ async fn receive(call @ Call { node, queue, .. }: &Call, body: Body) -> Answer<R
     {
         return answer_repeat(call, &uploads, &terms, body).await;
     }
+    readiness::check_passes_on(node).await?;
     let room = Arc::new(match terms.id {
         Some(id) => uploads.room_for_id(length, until_next(call, id)).await?,
         None => uploads.room_for(length).await?,

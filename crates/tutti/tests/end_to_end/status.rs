@@ -3,7 +3,9 @@
 use std::fs;
 
 use rustix::process::Signal;
+use serde_json::Value;
 use tutti_api::{CopyKind, LEDGER_HEADER};
+use tutti_client::QueueSettings;
 
 use crate::support::*;
 
@@ -81,6 +83,50 @@ async fn a_new_leader_admits_nothing_until_the_archive_takes_a_body_again() {
     fs::remove_file(bodies).unwrap();
     eventually("the leader has found room by itself", is_admitting).await;
     assert_eq!(cluster.prove(1).await.batch_id, 1);
+}
+
+/// A folder in the place of its cache keeps a standby building that cache for ever.
+#[tokio::test]
+async fn a_standby_that_is_building_its_cache_says_everywhere_that_it_refuses_uploads_and_does() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
+    let (standby, body) = (cluster.standbys().await.remove(0), cluster.generate(1));
+    let cache = cluster.data_dir(&standby).join("cache.redb");
+    for backlog_max in (9..).take_while(|_| !cluster.data_dir(&standby).join("chain/packs").exists()) {
+        let settings = QueueSettings { backlog_max: Some(backlog_max), force: true, ..QueueSettings::default() };
+        cluster.client.set_queue("default", &settings).await.unwrap();
+    }
+    cluster.end(&standby, Signal::KILL).await;
+    let _ = fs::remove_file(&cache);
+    fs::create_dir(&cache).unwrap();
+    cluster.restart(&standby, &[]);
+
+    let read = async |path| {
+        let text = cluster.request(&standby, "GET", path).send().await.ok()?.error_for_status().ok()?.text().await;
+        serde_json::from_str::<Value>(&text.ok()?).ok()
+    };
+    let is_building = |it: Value| it["problems"].to_string().contains("to the leader: this coordinator is still building");
+    eventually("it says why it refuses", async || read("/v1/status").await.is_some_and(is_building)).await;
+    for (path, fields) in [
+        ("/v1/status", &["/admitting", "/ready", "/queues/0/admitting"][..]),
+        ("/v1/queues", &["/0/admitting"]),
+        ("/v1/cluster", &["/queues/0/admitting"]),
+    ] {
+        eventually("it answers", async || {
+            let Some(answer) = read(path).await else { return false };
+            assert!(fields.iter().all(|field| answer.pointer(field) == Some(&false.into())), "{answer}");
+            true
+        })
+        .await;
+    }
+    let upload = async || cluster.request(&standby, "POST", "/v1/batches").body(body.clone()).send().await.unwrap();
+    assert_eq!(cluster.status_code(&standby, "/readyz").await, Some(503));
+    assert_eq!(upload().await.status(), 503);
+
+    fs::remove_dir(cache).unwrap();
+    eventually("it admits batches", async || read("/v1/status").await.is_some_and(|it| it["admitting"] == true)).await;
+    eventually("it is ready", async || cluster.status_code(&standby, "/readyz").await == Some(200)).await;
+    eventually("it takes the upload", async || upload().await.status() == 202).await;
+    assert_eq!(cluster.client.status().await.unwrap().last_accepted, 1);
 }
 
 /// Without its hints, a coordinator knows as little of the last leader's clock as after a reboot.
