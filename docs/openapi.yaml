@@ -286,6 +286,10 @@ paths:
           in: query
           description: At most 1,000 come at once, and fewer once they have 8 MiB. Ask again after the last, until the list is empty.
           schema: { type: integer, minimum: 0 }
+        - name: wait
+          in: query
+          description: Hold the request until there is such an outcome, for at most this many seconds (600 at most).
+          schema: { type: number, minimum: 0 }
         - $ref: "#/components/parameters/AtLeast"
       responses: &listOutcomesResponses
         "200":
@@ -442,7 +446,11 @@ paths:
     get:
       operationId: getStatus
       summary: The health of the cluster and of the queue, from the leader
-      parameters:
+      parameters: &getStatusParameters
+        - name: alone
+          in: query
+          description: Leave the other queues and their problems out, as for a token of this queue. That is quicker with many queues.
+          schema: { type: boolean }
         - $ref: "#/components/parameters/AtLeast"
       responses: &getStatusResponses
         "200":
@@ -683,8 +691,7 @@ paths:
     get:
       operationId: getStatusInQueue
       summary: As GET /v1/status, for this queue
-      parameters:
-        - $ref: "#/components/parameters/AtLeast"
+      parameters: *getStatusParameters
       responses: *getStatusResponses
   /v1/cluster:
     get:

@@ -1,11 +1,7 @@
 //! Reading a queue's outcomes in order, and noticing if the cluster forgets one that was read.
 
-use std::time::Duration;
-
-use crate::{Batch, Client, Error, State};
-
-/// The pause between two questions about an id that has not been given out yet.
-const IDLE_POLL_PERIOD: Duration = Duration::from_millis(250);
+use crate::request::Request;
+use crate::{Batch, Client, Error, POLL_PAUSE, POLL_TIME_MAX, State};
 
 /// A place in a queue's outcomes.
 ///
@@ -42,12 +38,13 @@ impl Follower {
         self.client = client;
     }
 
-    /// Waits until there may be more.
+    /// Waits until there may be more. The coordinators hold the request meanwhile, which costs them nothing.
     pub async fn wait(&self) -> Result<(), Error> {
-        match self.client.outcome(self.after.saturating_add(1)).await {
-            Ok(_) | Err(Error::OutcomeLost { .. }) => {}
-            Err(Error::Rejected { status: 404, .. }) => tokio::time::sleep(IDLE_POLL_PERIOD).await,
-            Err(error) => return Err(error),
+        let client = self.client.at_least(self.client.at_least.max(self.after));
+        let path = client.in_queue(&format!("outcomes?after={}&limit=1&wait={}", self.after, POLL_TIME_MAX.as_secs()));
+        let answer = client.send_hedged(&Request::long_poll(&path, POLL_TIME_MAX)).await?;
+        if serde_json::from_slice::<Vec<Batch>>(&answer.body)?.is_empty() {
+            tokio::time::sleep(POLL_PAUSE).await;
         }
         Ok(())
     }

@@ -57,6 +57,11 @@ impl Client {
         self.get("v1/queues").await
     }
 
+    /// As [`Client::status`], but with nothing of the other queues. It is as quick with a thousand queues as with one.
+    pub async fn status_alone(&self) -> Result<Status, Error> {
+        self.get(&self.in_queue("status?alone=true")).await
+    }
+
     /// The status of this client's queue. If that is gone, or is not the token's, it is that of the oldest queue which
     /// the token is for. `None` if there is no such queue either.
     pub async fn status_of_any_queue(&self) -> Result<Option<Status>, Error> {

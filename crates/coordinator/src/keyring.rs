@@ -235,14 +235,15 @@ impl Keyring {
 
     /// Starts to open every set that these queues have in service. One set's key store cannot hold up the others.
     pub fn start_opening_all(self: &Arc<Self>, queues: &[QueueRecord]) {
-        for set in sets_in_service(queues) {
-            drop(self.open(&set.name, set.manifest));
+        for (name, manifest) in BTreeSet::from_iter(sets_in_service(queues).map(|set| (&set.name, set.manifest))) {
+            drop(self.open(name, manifest));
         }
     }
 
     pub fn close_unused(&self, queues: &[QueueRecord]) {
-        self.sets.lock().retain(|(_, manifest), _| sets_in_service(queues).any(|set| set.manifest == *manifest));
-        let in_service = Vec::from_iter(sets_in_service(queues).map(|set| Hash(set.manifest)));
+        let in_service = BTreeSet::from_iter(sets_in_service(queues).map(|set| set.manifest));
+        self.sets.lock().retain(|(_, manifest), _| in_service.contains(manifest));
+        let in_service = Vec::from_iter(in_service.into_iter().map(Hash));
         let data_dir = self.options.data_dir.clone();
         let _only_frees_space =
             std::thread::Builder::new().spawn(move || SliceFiles::keep_only(&data_dir, &in_service));

@@ -2,7 +2,8 @@
 //! confirmed view and the ledger's health, and asks no other node.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use tokio::time::{sleep, timeout};
@@ -12,6 +13,7 @@ use tutti_records::{Refusal, State};
 
 use crate::ledger_contact::SILENCE_MAX;
 use crate::node::Node;
+use crate::real_keys;
 use crate::roster::OtherCoordinator;
 
 /// As often as heartbeats go out.
@@ -23,6 +25,7 @@ const KEYS_PERIOD: Duration = Duration::from_secs(1);
 /// cluster's, or if no queue's keys can be opened, as when this program builds another circuit.
 pub(crate) async fn start(node: &Arc<Node>) -> anyhow::Result<()> {
     spawn(node, watch_health);
+    spawn(node, wake_followers);
     spawn(node, |node| async move { node.members.keep_surveying().await });
     let mut confirmed = node.ledger.confirmed();
     // No entry of a new ledger need be confirmed until it has a leader.
@@ -40,7 +43,7 @@ pub(crate) async fn start(node: &Arc<Node>) -> anyhow::Result<()> {
         return Err(Refusal::OtherKey(other).into());
     }
     let queues = Vec::from_iter(state.queues().into_iter().cloned());
-    if let Some(why) = crate::real_keys::why_unfit(&node.options, &queues) {
+    if let Some(why) = real_keys::why_unfit(&node.options, real_keys::are_in_service(&queues)) {
         anyhow::bail!(why);
     }
     if queues.is_empty() {
@@ -48,6 +51,7 @@ pub(crate) async fn start(node: &Arc<Node>) -> anyhow::Result<()> {
     }
     node.keyring.open_any(&state).await?;
     follow(node, &state);
+    follow_queues(node, &state);
     spawn(node, watch_views);
     Ok(())
 }
@@ -88,12 +92,26 @@ async fn watch_health(node: Arc<Node>) {
     }
 }
 
-async fn watch_views(node: Arc<Node>) {
+async fn wake_followers(node: Arc<Node>) {
     let mut confirmed = node.ledger.confirmed();
+    while confirmed.changed().await.is_ok() {
+        let view = confirmed.borrow_and_update().clone();
+        view.inspect(|view| node.followers.wake(view.state()));
+    }
+}
+
+/// An entry that changes no queue's record costs nothing for the other queues.
+async fn watch_views(node: Arc<Node>) {
+    let (mut confirmed, mut followed) = (node.ledger.confirmed(), None::<(View, Instant)>);
     loop {
         let view = confirmed.borrow_and_update().clone();
         if let Some(view) = view {
             follow(&node, view.state());
+            if followed.as_ref().is_none_or(|(last, at)| !last.has_same_queues_as(&view) || at.elapsed() >= KEYS_PERIOD)
+            {
+                follow_queues(&node, view.state());
+                followed = Some((view.clone(), Instant::now()));
+            }
             node.context.read_ahead(&view, node.has_started() && node.leader().is_none());
         }
         if let Ok(Err(_closed)) = timeout(KEYS_PERIOD, confirmed.changed()).await {
@@ -102,21 +120,33 @@ async fn watch_views(node: Arc<Node>) {
     }
 }
 
-/// Shuts revoked workers out, and gives each queue its room for uploads, its metrics and its keys.
+/// Notes who leads, and shuts revoked workers out.
 fn follow(node: &Node, state: &State) {
     node.leader_contact.stand_by_for(state.leader().filter(|leader| leader.name != node.name));
     if *node.credentials.revoked().borrow() != *state.revoked() {
         node.credentials.add_revoked(state.revoked().iter().cloned());
     }
+}
+
+/// Gives each queue its room for uploads, its metrics and its keys.
+fn follow_queues(node: &Node, state: &State) {
+    let (records, known) = (state.queues(), node.queues.borrow());
+    let first_change = known.iter().zip(&records).take_while(|(known, record)| known == *record).count();
+    let is_unchanged = first_change == records.len() && first_change == known.len();
+    drop(known);
     // Only after a change, so that a set which is being opened to be added is left alone.
-    if !node.queues.borrow().iter().eq(state.queues()) {
-        let queues = Vec::from_iter(state.queues().into_iter().cloned());
-        for queue in &queues {
+    if !is_unchanged {
+        let changed = &records[first_change..];
+        for queue in changed {
             node.uploads.allow_for(queue);
             node.metrics.start_counting(&queue.name);
         }
-        node.keyring.close_unused(&queues);
-        node.queues.send_replace(queues);
+        node.queues.send_modify(|known| {
+            known.truncate(first_change);
+            known.extend(changed.iter().copied().cloned());
+            node.has_real_keys.store(real_keys::are_in_service(known), Relaxed);
+        });
+        node.keyring.close_unused(&node.queues.borrow());
     }
     node.keyring.start_opening_all(&node.queues.borrow());
 }

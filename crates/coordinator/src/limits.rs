@@ -12,6 +12,9 @@ use crate::problem::Problem;
 const TURNS_AT_ONCE_MAX: usize = 16;
 const WAIT_FOR_TURN_MAX: Duration = Duration::from_secs(3);
 const READING_GAP_MIN: Duration = Duration::from_millis(100);
+/// The gap after the start of a slow reading is this many times its length, up to the maximum.
+const READING_GAP_FACTOR: u32 = 10;
+const READING_GAP_MAX: Duration = Duration::from_secs(1);
 
 /// Lets a few requests at a time do something costly, in the order that they came.
 #[derive(Debug)]
@@ -38,10 +41,10 @@ impl Turns {
     }
 }
 
-/// The last reading of `/metrics`, and when it began. That route needs no token and costs the leader time, so a
+/// The last reading of `/metrics`, when it began, and the gap that must follow. That route needs no token and costs the leader time, so a
 /// stranger must not set how often it runs.
 #[derive(Default)]
-pub(crate) struct Scrapes(Mutex<Option<(Instant, Bytes)>>);
+pub(crate) struct Scrapes(Mutex<Option<(Instant, Duration, Bytes)>>);
 
 impl Scrapes {
     /// A reading that began after this call did. All who wait for the next one get the same.
@@ -49,11 +52,13 @@ impl Scrapes {
         let asked = Instant::now();
         let mut last = self.0.lock().await;
         match &*last {
-            Some((began, text)) if *began > asked => return text.clone(),
-            Some((began, _)) => sleep_until(*began + READING_GAP_MIN).await,
+            Some((began, _, text)) if *began > asked => return text.clone(),
+            Some((began, gap, _)) => sleep_until(*began + *gap).await,
             None => {}
         }
-        last.insert((Instant::now(), read.await)).1.clone()
+        let (began, text) = (Instant::now(), read.await);
+        let gap = (READING_GAP_FACTOR * began.elapsed()).clamp(READING_GAP_MIN, READING_GAP_MAX);
+        last.insert((began, gap, text)).2.clone()
     }
 }
 

@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
@@ -11,10 +12,11 @@ use tutti_ledger::{Error, Ledger, Term, View};
 use tutti_net::Connector;
 use tutti_net::credentials::Tokens;
 use tutti_protocol::{KeySetId, LedgerId};
-use tutti_records::{QueueRecord, Refusal, Request, State};
+use tutti_records::{BatchId, QueueName, QueueRecord, Refusal, Request, State};
 
 use crate::credentials::Credentials;
 use crate::disk::DiskGauge;
+use crate::followers::Followers;
 use crate::handover::{Handovers, STAND_BY_TIME};
 use crate::head_starts::HeadStarts;
 use crate::keyring::Keyring;
@@ -47,6 +49,7 @@ pub(crate) struct Node {
     pub uploads: Uploads,
     /// For clients' reads of outcomes. Each may read the mirror's disk, so a crowd of them would hold up its writes.
     pub reads: Turns,
+    pub followers: Followers,
     pub scrapes: Scrapes,
     /// Those of callers with no token for the whole fleet.
     pub public_scrapes: Scrapes,
@@ -65,6 +68,8 @@ pub(crate) struct Node {
     pub ledger_id: watch::Sender<Option<LedgerId>>,
     /// Every queue, and the removed ones too.
     pub queues: watch::Sender<Vec<QueueRecord>>,
+    /// Whether any of those has real keys in service.
+    pub has_real_keys: AtomicBool,
 }
 
 /// A node has all that it shares with its terms, such as its name and its ledger.
@@ -115,6 +120,7 @@ impl Node {
             workers: LinkedWorkers::new(&options.data_dir),
             uploads: Uploads::new(&options),
             reads: Turns::new(),
+            followers: Followers::default(),
             scrapes: Scrapes::default(),
             public_scrapes: Scrapes::default(),
             started: watch::Sender::default(),
@@ -125,6 +131,7 @@ impl Node {
             contact: LedgerContact::default(),
             ledger_id: watch::Sender::default(),
             queues: watch::Sender::default(),
+            has_real_keys: AtomicBool::default(),
             options,
         })
     }
@@ -156,9 +163,15 @@ impl Node {
         }
     }
 
+    /// Returns once the confirmed view has an outcome of the queue after this id.
+    pub async fn until_outcome_after(&self, queue: &QueueName, id: BatchId) {
+        self.followers.until_outcome_after(&self.ledger, queue, id).await;
+    }
+
     /// Why this coordinator serves no batches until it is given other flags.
     pub fn why_unfit(&self) -> Option<String> {
-        self.why_other_cluster().or_else(|| crate::real_keys::why_unfit(&self.options, &self.queues.borrow()))
+        self.why_other_cluster()
+            .or_else(|| crate::real_keys::why_unfit(&self.options, self.has_real_keys.load(Relaxed)))
     }
 
     /// A new ledger may have been tied to other keys since this coordinator started.

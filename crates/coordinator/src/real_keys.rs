@@ -33,7 +33,10 @@ pub(crate) fn check_may_add(
 }
 
 /// Why this coordinator serves no batches, if real keys were added while the leader could not hear of its flags.
-pub(crate) fn why_unfit(options: &Options, queues: &[QueueRecord]) -> Option<String> {
-    let has_real_keys = queues.iter().any(|queue| queue.sets.in_service().any(|set| !queue.sets[set].is_insecure));
+pub(crate) fn why_unfit(options: &Options, has_real_keys: bool) -> Option<String> {
     has_real_keys.then(|| check(options, "a queue has real keys"))?.err().map(|why| why.to_string())
+}
+
+pub(crate) fn are_in_service(queues: &[QueueRecord]) -> bool {
+    queues.iter().any(|queue| queue.sets.in_service().any(|set| !queue.sets[set].is_insecure))
 }

@@ -1,25 +1,35 @@
 //! Cutting batches into their slices' inputs. That runs a circuit's code on a client's bytes, and the code may crash, loop
 //! or eat memory. So each batch that is being split has an executor of its own.
 //!
-//! Opening a circuit can take far longer than splitting a batch, so a few executors are kept for the next batches.
+//! Opening a circuit can take far longer than splitting a batch, so a few executors are kept for the next batches. A crowd
+//! of uploads mostly takes turns with those, since only a few more are started at a time.
 
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{Notify, oneshot};
 use tutti_circuit::{BatchError, SliceId};
 use tutti_executor::{Failure, Limits, SplitBatch, SplitResult, Splitter};
 use tutti_keys::KeySet;
+use tutti_net::Starts;
 use tutti_records::Digest;
 
 use crate::Options;
 use crate::check::{SPLIT_TIME_MAX, with_flag};
+use crate::idle::Idle;
 use crate::upload::PIECE_BYTES_MAX;
 
 /// One for an upload, and one for the second split of the upload before it.
-const IDLE_MAX: usize = 2;
+const IDLE_PER_SET_MAX: usize = 2;
+/// Those of all sets, by [`Splitters::number`]. Each has about 6 MiB, and two threads here.
+static IDLE: Idle<u64, Executor> = Idle::new(32);
+/// A set's last batch that was taken and split again, or else its example. An executor that crashes on it too is itself at fault.
+static CONTROLS: Idle<u64, Bytes> = Idle::new(32);
+static STARTS: Starts = Starts::new(4, Duration::from_millis(250));
+static SETS_OPENED: AtomicU64 = AtomicU64::new(0);
 /// The default time for each piece of an upload, and for its end. Twice this is less than a client waits for its answer.
 const SECONDS_DEFAULT: u64 = 10;
 /// Beyond `--check-memory`, an executor may take this many times the body: for that, and for the inputs.
@@ -35,9 +45,12 @@ pub(crate) struct Splitters {
     memory_mib: u64,
     /// Whether there are other coordinators.
     may_have_standbys: bool,
-    idle: Mutex<Vec<Executor>>,
-    /// The last batch that was taken and split again, or else the example. An executor that crashes on it too is itself at fault.
-    control: Mutex<Option<Bytes>>,
+    /// No others in this process have this number.
+    number: u64,
+    /// Has a clone for each caller that waits for an executor.
+    waiting: Arc<()>,
+    /// Tells one of those that an executor is idle.
+    is_idle: Notify,
     /// Why the last executor did not start, or why its crash proved nothing, for the status.
     trouble: Mutex<Option<Failure>>,
 }
@@ -83,8 +96,9 @@ impl Splitters {
             time: piece_time_max(options),
             memory_mib: options.check_memory.unwrap_or(tutti_executor::default_memory_mib(&keys.manifest.shape)),
             may_have_standbys: options.coordinators.len() > 1,
-            idle: Mutex::default(),
-            control: Mutex::default(),
+            number: SETS_OPENED.fetch_add(1, Relaxed),
+            waiting: Arc::default(),
+            is_idle: Notify::new(),
             trouble: Mutex::default(),
         }
     }
@@ -108,7 +122,7 @@ impl Splitters {
     /// A crash stands only if a new executor then splits the control, within the same limits. Otherwise the machine or
     /// the release may be at fault. Until a batch has been taken, the control is the circuit's `example`.
     pub async fn confirm(&self, crash: Failure, example: impl Future<Output = Option<Bytes>>) -> NotSplit {
-        let control = self.control.lock().clone();
+        let control = CONTROLS.take(&self.number).inspect(|body| self.keep_control(body.clone()));
         let (control, doubt) = match control {
             Some(body) => (Some(body), "it also fails on a batch that it has split before"),
             None => {
@@ -118,7 +132,7 @@ impl Splitters {
         if let Some(body) = control {
             match self.split_control(body.clone()).await {
                 Ok(()) => {
-                    self.control.lock().get_or_insert(body);
+                    self.keep_control(body);
                     return NotSplit::Crashed(crash);
                 }
                 Err(NotSplit::Invalid(_) | NotSplit::Crashed(_)) => {}
@@ -151,7 +165,7 @@ impl Splitters {
         if digests.body != digest {
             return Ok(None);
         }
-        *self.control.lock() = Some(body);
+        self.keep_control(body);
         Ok(Some(digests.public_inputs))
     }
 
@@ -174,27 +188,52 @@ impl Splitters {
     }
 
     async fn take(&self, afresh: bool) -> Result<Executor, NotSplit> {
-        if !afresh && let Some(executor) = self.idle.lock().pop() {
-            return Ok(executor);
-        }
+        let turn = tokio::select! {
+            biased;
+            executor = self.next_idle(), if !afresh => return Ok(executor),
+            turn = STARTS.turn() => turn,
+        };
         if recipe_digest(&self.keys) != self.recipe {
             return Err(NotSplit::Damaged);
         }
-        let started = Executor::start(self.keys.clone()).await;
+        let started = turn.run(Executor::start(self.keys.clone())).await;
         *self.trouble.lock() = started.as_ref().err().cloned();
         if afresh && started.is_ok() {
             // Whatever ailed one of them may ail the others.
-            self.idle.lock().clear();
+            IDLE.clear(&self.number);
         }
         started.map_err(NotSplit::Trouble)
     }
 
+    async fn next_idle(&self) -> Executor {
+        let _counted = self.waiting.clone();
+        loop {
+            if let Some(executor) = IDLE.take(&self.number) {
+                return executor;
+            }
+            self.is_idle.notified().await;
+        }
+    }
+
     fn keep(&self, executor: Executor) {
         *self.trouble.lock() = None;
-        let mut idle = self.idle.lock();
-        if idle.len() < IDLE_MAX {
-            idle.push(executor);
+        if IDLE.count(&self.number) < IDLE_PER_SET_MAX + Arc::strong_count(&self.waiting) - 1 {
+            let start_time = executor.start_time;
+            IDLE.keep(self.number, executor, start_time);
+            self.is_idle.notify_one();
         }
+    }
+
+    fn keep_control(&self, body: Bytes) {
+        CONTROLS.clear(&self.number);
+        CONTROLS.keep(self.number, body, Duration::ZERO);
+    }
+}
+
+impl Drop for Splitters {
+    fn drop(&mut self) {
+        IDLE.clear(&self.number);
+        CONTROLS.clear(&self.number);
     }
 }
 
@@ -243,14 +282,17 @@ impl Splitting<'_> {
 
 /// An executor, and the thread that waits for it. The thread is its own, since Linux kills an executor when the thread
 /// that started it ends. Dropping this ends both, and does not wait for that.
-struct Executor(mpsc::Sender<Call>);
+struct Executor {
+    calls: mpsc::Sender<Call>,
+    start_time: Duration,
+}
 
 type Call = Box<dyn FnOnce(&mut Splitter) + Send>;
 
 impl Executor {
     async fn start(keys: Arc<KeySet>) -> Result<Executor, Failure> {
         let (calls, received) = mpsc::channel::<Call>();
-        let (answer, started) = oneshot::channel();
+        let ((answer, started), began) = (oneshot::channel(), Instant::now());
         let serve = move || match Splitter::start(&keys, &|| !answer.is_closed()) {
             Ok(mut splitter) => {
                 let _ = answer.send(Ok(()));
@@ -259,7 +301,7 @@ impl Executor {
             Err(failure) => _ = answer.send(Err(failure)),
         };
         std::thread::Builder::new().name("splitter".into()).spawn(serve).map_err(thread_is_lost)?;
-        started.await.map_err(thread_is_lost)?.map(|()| Executor(calls))
+        started.await.map_err(thread_is_lost)?.map(|()| Executor { calls, start_time: began.elapsed() })
     }
 
     /// Dropping the future gives the call up.
@@ -274,7 +316,7 @@ impl Executor {
             let result = call(splitter, Limits { threads: 1, time, memory_mib, is_wanted: &|| !answer.is_closed() });
             let _ = answer.send(result);
         };
-        self.0.send(Box::new(call)).map_err(thread_is_lost)?;
+        self.calls.send(Box::new(call)).map_err(thread_is_lost)?;
         answered.await.map_err(thread_is_lost)?
     }
 }

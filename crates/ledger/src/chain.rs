@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tutti_records::{Change, Digest, Edit, State, apply, digest};
+use tutti_records::{Change, Checksums, Edit, Parts, State, apply};
 
 use crate::entry::{Entry, Mark, Slot};
 use crate::label::Label;
@@ -19,18 +19,22 @@ pub struct Tip {
     pub closed: Vec<Mark>,
     /// The mirrors that confirm the last entry.
     pub needs: Needs,
-    checksum: Digest,
+    checksums: Checksums,
+    /// Changes whenever a queue's record does.
+    pub records_version: Mark,
 }
 
 impl Tip {
     /// The tip after one or more further entries, and what they change.
     pub fn replay(from: Option<&Tip>, entries: &[Arc<Entry>]) -> (Arc<Tip>, Vec<Change>) {
-        let mut state = from.map(Tip::checked_state).unwrap_or_default();
+        let all_edits = Vec::from_iter(entries.iter().map(|entry| entry.edits()));
+        let parts = Parts::of(all_edits.iter().flatten());
+        let mut state = from.map(|tip| tip.checked_state(&parts)).unwrap_or_default();
         let mut closed = from.map(|tip| tip.closed.clone()).unwrap_or_default();
         let mut needs = from.map_or(Needs::most_of(0), |tip| tip.needs);
         let mut changes = Vec::new();
-        for entry in entries {
-            let (before, edits) = (state.mirrors(), entry.edits());
+        for (entry, edits) in entries.iter().zip(&all_edits) {
+            let before = state.mirrors();
             changes.extend(edits.iter().flat_map(|edit| apply(&mut state, edit)));
             closed.extend(entry.parent.filter(|parent| parent.position.era != entry.position().era));
             needs = match &edits[..] {
@@ -41,15 +45,19 @@ impl Tip {
             };
         }
         let last = entries.last().expect("there is an entry to replay").clone();
-        (Arc::new(Tip { checksum: digest(&encode(&state)), last, state, closed, needs }), changes)
+        let checksums = from.map_or_else(|| Checksums::of(&state), |tip| tip.checksums.after(&state, &parts));
+        let changes_a_record = |edit: &Edit| matches!(edit, Edit::Queue(_) | Edit::Imported(_));
+        let unchanged = from.filter(|_| !all_edits.iter().flatten().any(changes_a_record));
+        let records_version = unchanged.map_or(last.mark, |tip| tip.records_version);
+        (Arc::new(Tip { checksums, records_version, last, state, closed, needs }), changes)
     }
 
-    pub fn is_intact(&self) -> bool {
-        digest(&encode(&self.state)) == self.checksum
+    pub fn is_intact(&self, parts: &Parts) -> bool {
+        self.checksums.hold_for(&self.state, parts)
     }
 
-    fn checked_state(&self) -> State {
-        assert!(self.is_intact(), "the ledger's state has changed in memory");
+    fn checked_state(&self, parts: &Parts) -> State {
+        assert!(self.is_intact(parts), "the ledger's state has changed in memory");
         self.state.clone()
     }
 
@@ -58,12 +66,13 @@ impl Tip {
     }
 
     pub fn encode(&self) -> Bytes {
-        encode(&(self.last.bytes(), self.checked_state(), &self.closed, self.needs))
+        encode(&(self.last.bytes(), self.checked_state(&Parts::All), &self.closed, self.needs))
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Arc<Tip>> {
         let (last, state, closed, needs): (Bytes, State, _, _) = decode(bytes)?;
-        Some(Arc::new(Tip { checksum: digest(&encode(&state)), last: Entry::decode(last)?, state, closed, needs }))
+        let last = Entry::decode(last)?;
+        Some(Arc::new(Tip { checksums: Checksums::of(&state), records_version: last.mark, last, state, closed, needs }))
     }
 }
 

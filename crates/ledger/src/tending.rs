@@ -6,6 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::{Instant, sleep, timeout};
+use tutti_records::Parts;
 use tutti_store::{BODIES, Fault, Store};
 
 use crate::chain::Chain;
@@ -171,7 +172,9 @@ impl Tender {
             let chain = self.node.log.until(|_| true).await;
             // A coordinator that has neither surveyed the copies nor heard a leader would not know of a halt.
             let is_informed = self.node.is_surveyed.get() || self.node.leader().0.is_some();
-            if is_informed && self.node.halt().is_none() {
+            // A bad bit in a waiting batch's record could condemn its body.
+            let busy_queues = Parts::Queues(chain.state().busy_queues().cloned().collect());
+            if is_informed && self.node.halt().is_none() && chain.tip.is_intact(&busy_queues) {
                 let failure = self.copying(&chain).sweep().await.err();
                 let warning = failure
                     .as_ref()

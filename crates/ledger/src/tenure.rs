@@ -1,6 +1,7 @@
 //! What a term's writer, its uploads and its callers share.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -77,8 +78,8 @@ impl Work {
 
     /// The oldest request of the next queue in turn.
     pub fn pop(&mut self) -> Option<Waiting> {
-        let mut queues = self.requests.keys();
-        self.served = queues.clone().find(|&queue| *queue > self.served).or(queues.next())?.clone();
+        let later = self.requests.range::<String, _>((Excluded(&self.served), Unbounded));
+        self.served = later.chain(&self.requests).next()?.0.clone();
         let requests = self.requests.get_mut(&self.served)?;
         let waiting = requests.pop_front();
         if requests.is_empty() {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::timeout;
-use tutti_records::{BatchId, Earlier, Outcome, Seed, State, Subject};
+use tutti_records::{BatchId, Earlier, Outcome, Parts, Seed, State, Subject};
 
 use crate::body;
 use crate::cache::{self, Cache};
@@ -45,9 +45,14 @@ impl View {
         self.chain.state()
     }
 
-    /// Whether the state still has the checksum that it had when it was made.
-    pub fn is_intact(&self) -> bool {
-        self.chain.tip.is_intact()
+    /// Whether all that the state has to say of this queue is still as it was made.
+    pub fn is_intact(&self, queue: &str) -> bool {
+        self.chain.tip.is_intact(&Parts::of_queue(queue))
+    }
+
+    /// Whether no queue was added, changed or removed between the two views. It may say false all the same.
+    pub fn has_same_queues_as(&self, other: &View) -> bool {
+        self.chain.tip.records_version == other.chain.tip.records_version
     }
 
     /// The entry's place in the log.

@@ -43,6 +43,7 @@ mod joiner;
 mod link;
 mod lobby;
 mod socket;
+mod starts;
 mod tls;
 mod vital;
 
@@ -54,6 +55,7 @@ pub use joiner::Joiner;
 pub use link::{Connector, Link, Stream, dial};
 pub use lobby::{Lobby, Ticket};
 pub use socket::{ByteCount, Socket, listen};
+pub use starts::{Starts, Turn};
 pub use tutti_files::private as private_file;
 pub use vital::keep_running;
 

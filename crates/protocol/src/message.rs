@@ -11,6 +11,9 @@ use crate::{
     TaskSet,
 };
 
+/// The part of a worker's memory that is for its links and their buffers.
+pub const WORKER_PROCESS_MIB: usize = 5;
+
 /// A worker's first message to any coordinator. The worker's newest protocol version goes before it, in its own frame.
 ///
 /// It is sent before a version is agreed, so it changes only in a release that speaks no earlier version. What a worker
@@ -27,6 +30,10 @@ pub struct Hello {
     pub release: String,
     /// The zone that the worker would be lost with. Empty if the worker was given none.
     pub zone: String,
+    /// Its `--memory`, or 0 if that has no limit.
+    pub memory_mib: u64,
+    /// How many threads share that memory.
+    pub threads: u32,
     /// Whether the worker joined with a token, and so is not expected back once it has gone. This is never sent: the
     /// coordinator reads it from the worker's certificate.
     #[serde(skip)]

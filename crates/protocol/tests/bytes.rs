@@ -35,9 +35,11 @@ fn the_version_and_the_hello() {
         kernels: "avx2".into(),
         release: "1".into(),
         zone: "z".into(),
+        memory_mib: 100,
+        threads: 8,
         is_transient: false,
     };
-    check(&[(hello, "0177016804617678320131017a")]);
+    check(&[(hello, "0177016804617678320131017a6408")]);
 }
 
 #[test]

@@ -6,7 +6,7 @@ use crate::BatchId;
 use crate::batch::{Batch, BodyRef, UploadId};
 use crate::change::Change;
 use crate::edit::{Edit, Imported, Restore};
-use crate::queue::{QueueName, QueueRecord};
+use crate::queue::{QueueName, QueueRecord, Standing};
 use crate::state::{Queue, State, Uploads};
 use crate::tip::{FIRST_KEYS_CHAIN, Tip};
 
@@ -23,21 +23,19 @@ pub fn apply(state: &mut State, edit: &Edit) -> Vec<Change> {
         }
         Edit::Accept { queue, id, batch, body, .. } => {
             state.save(queue, *id, *batch, *body);
-            state.queue_mut(queue).standing.progress.last_accepted = *id;
+            state.queues.change(queue, |queue| queue.standing.progress.last_accepted = *id);
             return vec![Change::Saved { queue: queue.clone(), id: *id, batch: *batch }];
         }
         Edit::Publish { queue: name, id, outcome, is_late, tip, .. } => {
-            let queue = state.queue_mut(name);
-            queue.publish(*id, outcome.is_proof(), *is_late, *tip);
-            return vec![Change::Published {
-                queue: name.clone(),
-                last_published: queue.standing.progress.last_published,
-                tips: queue.standing.tips.clone(),
-                deadlines_missed: queue.standing.deadlines_missed,
-            }];
+            let Standing { progress, tips, deadlines_missed } = state.queues.change(name, |queue| {
+                queue.publish(*id, outcome.is_proof(), *is_late, *tip);
+                queue.standing.clone()
+            });
+            let last_published = progress.last_published;
+            return vec![Change::Published { queue: name.clone(), last_published, tips, deadlines_missed }];
         }
         Edit::Cancel { queue, id, reason } => {
-            state.queue_mut(queue).waiting.entry(*id).and_modify(|(batch, _)| batch.cancel = Some(*reason));
+            state.change_batch(queue, *id, |batch| batch.cancel = Some(*reason));
             return vec![Change::Cancelled { queue: queue.clone(), id: *id }];
         }
         Edit::Body { queue, id, body } => {
@@ -47,18 +45,19 @@ pub fn apply(state: &mut State, edit: &Edit) -> Vec<Change> {
         }
         Edit::Bind(key) => state.binding = Some(*key),
         Edit::Queue(record) => {
-            let queue = state.queue_mut(&record.name);
-            queue.set_record(record);
-            return Vec::from_iter(queue.to_change());
+            return state.queues.change(&record.name, |queue| {
+                queue.set_record(record);
+                Vec::from_iter(queue.to_change())
+            });
         }
         Edit::Revoke(worker) => {
             Arc::make_mut(&mut state.revoked).insert(worker.clone());
         }
         Edit::VerifyingKey { queue, key } => {
-            state.queue_mut(queue).verifying_keys.insert(key.clone());
+            state.queues.change(queue, |queue| queue.verifying_keys.insert(key.clone()));
         }
         Edit::Link { queue, id, link } => {
-            state.queue_mut(queue).waiting.entry(*id).and_modify(|(batch, _)| batch.link = Some(*link));
+            state.change_batch(queue, *id, |batch| batch.link = Some(*link));
         }
         Edit::Drop { below, spared } => {
             let epoch = state.epoch();
@@ -78,13 +77,13 @@ pub fn apply(state: &mut State, edit: &Edit) -> Vec<Change> {
 }
 
 impl State {
-    fn queue_mut(&mut self, queue: &QueueName) -> &mut Queue {
-        Arc::make_mut(self.queues.entry(queue.clone()).or_default())
+    fn change_batch(&mut self, queue: &QueueName, id: BatchId, change: impl FnOnce(&mut Batch)) {
+        self.queues.change(queue, |queue| queue.waiting.get_mut(&id).map(|(batch, _)| change(batch)));
     }
 
     fn save(&mut self, queue: &QueueName, id: BatchId, batch: Batch, body: BodyRef) {
         self.uploads.spared.remove(&body.upload);
-        self.queue_mut(queue).waiting.insert(id, (batch, body));
+        self.queues.change(queue, |queue| queue.waiting.insert(id, (batch, body)));
     }
 
     fn raise_epoch(&mut self, epoch: u64) {
@@ -100,7 +99,7 @@ impl State {
         last_ids.extend(restore.last_ids.iter().filter(|&(_, id)| id > 0));
         for (name, last_id) in last_ids.iter() {
             let lose = restore.lose.iter().filter(|(queue, _)| queue == name).map(|&(_, id)| id);
-            self.queue_mut(name).restore(last_id, lose);
+            self.queues.change(name, |queue| queue.restore(last_id, lose));
         }
         Arc::make_mut(&mut self.restores).push(Restore { last_ids, ..restore.clone() });
     }
@@ -113,12 +112,11 @@ impl State {
                 let restore = Restore { epoch: *epoch, last_ids: last_ids.clone(), ..Restore::default() };
                 Arc::make_mut(&mut self.restores).push(restore);
             }
-            Imported::Queue { queue, record, standing, last_deleted } => {
-                let queue = self.queue_mut(queue);
+            Imported::Queue { queue, record, standing, last_deleted } => self.queues.change(queue, |queue| {
                 (queue.record, queue.standing, queue.last_deleted) = (record.clone(), standing.clone(), *last_deleted);
-            }
+            }),
             Imported::Outcome { .. } => {}
-            Imported::Lost { queue, ids } => self.queue_mut(queue).lose(*ids.start(), *ids.end()),
+            Imported::Lost { queue, ids } => self.queues.change(queue, |it| it.lose(*ids.start(), *ids.end())),
             Imported::Waiting { queue, id, batch, body } => self.save(queue, *id, *batch, *body),
         }
     }

@@ -178,12 +178,12 @@ fn save_key(state: &State, earlier: &Earlier, queue: QueueName, key: &str, saved
 
 /// The queue's record after a change.
 fn queue_after(state: &State, name: &QueueName, change: QueueChange) -> Result<QueueRecord, Refusal> {
-    let rank = state.queues().last().map_or(0, |newest| newest.rank + 1);
+    let rank = state.queues.totals().next_rank;
     let added = |settings, sets| QueueRecord { name: name.clone(), rank, settings, sets, is_removed: false };
     match (state.queue(name).cloned(), change) {
         (None, QueueChange::Add { settings, keys }) => {
             check_queue_name(name).map_err(Refusal::Unchanged)?;
-            if state.queues.len() >= QUEUES_MAX && !state.queues.contains_key(name) {
+            if state.queues.len() >= QUEUES_MAX && state.queues.get(name).is_none() {
                 let why = format!("a ledger holds at most {QUEUES_MAX} queues, counting those that were removed");
                 return Err(Refusal::Unchanged(format!("{why}; use the name of a removed one")));
             }

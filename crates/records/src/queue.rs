@@ -15,7 +15,7 @@ pub type QueueName = Arc<str>;
 pub const DEFAULT_QUEUE: &str = "default";
 
 /// The most names that a ledger can hold, counting removed queues. Every state has them all.
-pub const QUEUES_MAX: usize = 200;
+pub const QUEUES_MAX: usize = 1000;
 /// A name is also a folder's, a label's value and a part of a URL.
 const NAME_BYTES_MAX: usize = 63;
 

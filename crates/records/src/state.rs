@@ -14,10 +14,11 @@ use crate::earlier::Earlier;
 use crate::edit::{LeaderRecord, Restore};
 use crate::last_ids::LastIds;
 use crate::queue::{Progress, QueueName, QueueRecord, Standing};
+use crate::queues::Queues;
 use crate::tip::Tip;
 use crate::{BatchId, Digest};
 
-/// The most that the waiting bodies may take together. The queues in service have equal shares.
+/// The most that the waiting bodies may take together, but that each queue always has room for one.
 pub const BACKLOG_BYTES_MAX: u64 = 2 << 30;
 
 /// All that follows from the log, but for outcomes and idempotency keys. A clone shares the queues that do not change.
@@ -31,7 +32,7 @@ pub struct State {
     pub(crate) uploads: Uploads,
     pub(crate) restores: Arc<Vec<Restore>>,
     pub(crate) revoked: Arc<BTreeSet<String>>,
-    pub(crate) queues: BTreeMap<QueueName, Arc<Queue>>,
+    pub(crate) queues: Queues,
 }
 
 /// The uploads that can still be accepted.
@@ -117,7 +118,7 @@ impl State {
 
     /// Every queue's record, in the order in which they were added. Removed queues are among them.
     pub fn queues(&self) -> Vec<&QueueRecord> {
-        let mut records = Vec::from_iter(self.queues.values().filter_map(|queue| queue.record.as_ref()));
+        let mut records = Vec::from_iter(self.queues.iter().filter_map(|(_, queue)| queue.record.as_ref()));
         records.sort_by_key(|record| record.rank);
         records
     }
@@ -164,9 +165,15 @@ impl State {
         self.queues.get(queue)?.waiting.get(&id).map(|&(_, body)| body)
     }
 
+    /// The queues in which a batch waits, in the order of their names.
+    pub fn busy_queues(&self) -> impl Iterator<Item = &QueueName> {
+        self.queues.totals().busy.keys()
+    }
+
     /// Every waiting batch's queue, id and body.
     pub fn waiting(&self) -> impl Iterator<Item = (&str, BatchId, BodyRef)> {
-        self.queues.iter().flat_map(|(name, queue)| queue.waiting.iter().map(|(&id, &(_, body))| (&**name, id, body)))
+        let busy = self.busy_queues().filter_map(|name| Some((name, self.queues.get(name)?)));
+        busy.flat_map(|(name, queue)| queue.waiting.iter().map(|(&id, &(_, body))| (&**name, id, body)))
     }
 
     /// Whether the upload may be deleted, if this state is confirmed: no batch waits on it, and none ever can.
@@ -178,13 +185,19 @@ impl State {
         self.waiting().any(|(.., body)| body.upload == upload)
     }
 
-    /// Whether the queue is in service, and its share of [`BACKLOG_BYTES_MAX`] has room for this many more bytes. There
-    /// always is room for one body, so that none is refused for good.
+    /// Whether the queue is in service, and [`BACKLOG_BYTES_MAX`] has room for this many more bytes of it.
+    ///
+    /// An idle queue holds no room. Any queue may take half of what the others leave, or an equal share if that is more. So a
+    /// flood leaves room for the next queue. There always is room for one body, so that none is refused for good.
     pub fn has_room(&self, queue: &str, bytes: u64) -> bool {
-        let Some(queue) = self.queues.get(queue).filter(|queue| queue.in_service().is_some()) else { return false };
-        let sharers = self.queues.values().filter_map(|queue| queue.in_service()).count();
-        let all_bytes = queue.waiting.values().fold(bytes, |sum, (batch, _)| sum.saturating_add(batch.bytes));
-        queue.waiting.is_empty() || all_bytes <= BACKLOG_BYTES_MAX / sharers as u64
+        if self.queues.get(queue).and_then(Queue::in_service).is_none() {
+            return false;
+        }
+        let totals = self.queues.totals();
+        let Some(&own) = totals.busy.get(queue) else { return true };
+        let left =
+            BACKLOG_BYTES_MAX.saturating_sub(totals.busy.values().fold(0u64, |sum, &it| sum.saturating_add(it)) - own);
+        own.saturating_add(bytes) <= (BACKLOG_BYTES_MAX / totals.in_service).clamp(left / 2, left)
     }
 
     /// What a new leader's scheduler must hear: each queue in service, and then that queue's waiting batches.
@@ -192,7 +205,7 @@ impl State {
         let mut changes = Vec::new();
         for record in self.queues().into_iter().filter(|record| !record.is_removed) {
             let name = &record.name;
-            changes.extend(self.queues[name].to_change());
+            changes.extend(self.queues.get(name).and_then(Queue::to_change));
             changes.extend(self.batches(name).map(|(id, &batch)| Change::Saved { queue: name.clone(), id, batch }));
         }
         changes
@@ -202,7 +215,7 @@ impl State {
     ///
     /// A lost id has its outcome even while an earlier batch waits. A list must stop at [`Progress::last_published`].
     pub fn outcome(&self, earlier: &Earlier, queue: &str, id: BatchId) -> Option<Outcome> {
-        let Queue { lost, last_deleted, .. } = &**self.queues.get(queue)?;
+        let Queue { lost, last_deleted, .. } = self.queues.get(queue)?;
         earlier.outcome(queue, id).or_else(|| {
             if (1..=*last_deleted).contains(&id) {
                 return Some(Outcome::Deleted { last: *last_deleted });
@@ -217,7 +230,7 @@ impl State {
         let Some(link) = self.batch(queue, id).and_then(|batch| batch.link).filter(|link| link.rewinds) else {
             return false;
         };
-        let queue = &self.queues[queue];
+        let queue = self.queues.get(queue).expect("it has the batch");
         if queue.lost_ahead().is_some_and(|lost| *lost.start() < id) {
             return true;
         }

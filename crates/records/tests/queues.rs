@@ -96,7 +96,7 @@ fn removed_queues_count_towards_the_limit_and_their_names_can_be_used_again() {
         log.change(&name, add(keys("k"))).unwrap();
         log.change(&name, QueueChange::Remove).unwrap();
     }
-    assert_unchanged(log.change("one-more", add(keys("k"))), "at most 200");
+    assert_unchanged(log.change("one-more", add(keys("k"))), "at most 1000");
     assert!(!log.change("1", add(keys("k"))).unwrap().is_removed);
 }
 
@@ -113,6 +113,20 @@ fn each_queue_in_service_has_its_share_of_the_backlog() {
     log.publish("other", 1, proof(1)).unwrap();
     log.change("other", QueueChange::Remove).unwrap();
     assert_eq!(log.accept(tenths(3)), Ok(Accepted::New(2)));
+}
+
+#[test]
+fn idle_queues_hold_no_room_and_each_flood_leaves_room_for_the_next() {
+    let mut log = Log::new();
+    for name in (1..QUEUES_MAX).map(|number| number.to_string()) {
+        log.change(&name, add(keys("k"))).unwrap();
+    }
+    let mut flood = |queue: &str| {
+        let body = |number| to(queue, NewBatch { bytes: BACKLOG_BYTES_MAX / 64, ..batch(number) });
+        (1..).take_while(|&number| log.accept(body(number)).is_ok()).count()
+    };
+    assert_eq!(["1", "2", "3", "4", "5", "6", "7"].map(&mut flood), [32, 16, 8, 4, 2, 1, 1]);
+    assert_eq!(log.state.busy_queues().count(), 7);
 }
 
 #[test]

@@ -15,8 +15,8 @@ use tutti_records::{DEFAULT_QUEUE, LedgerId};
 
 use super::access::{Caller, authorize, split_path};
 use super::call::Answer;
-use super::{forward, readiness};
 use super::shares::Share;
+use super::{forward, readiness};
 use crate::node::Node;
 use crate::problem::Problem;
 use crate::roster::SILENCE_MAX;
@@ -38,8 +38,8 @@ pub(super) async fn pass(State(node): State<Arc<Node>>, request: Request, next: 
     let is_of_batch =
         split_path(request.uri().path()).is_some_and(|(_, route)| matches!(route[..], ["batches", _, ..]));
     let why_in_doubt = (is_of_batch && request.method() != Method::PUT).then(|| stray::why_in_doubt(&node)).flatten();
-    let is_of_default =
-        split_path(request.uri().path()).is_some_and(|(queue, _)| queue.is_none_or(|it| it == DEFAULT_QUEUE));
+    let queue = split_path(request.uri().path()).map(|(queue, _)| queue.unwrap_or(DEFAULT_QUEUE).to_owned());
+    let is_of_default = queue.as_deref() == Some(DEFAULT_QUEUE);
     let awaits_default = is_of_default && node.leader().is_none() && node.queues.borrow().is_empty();
     let is_resumed = request.method() == Method::PATCH
         && split_path(request.uri().path()).is_some_and(|(_, route)| matches!(route[..], ["uploads", ..]));
@@ -60,7 +60,8 @@ pub(super) async fn pass(State(node): State<Arc<Node>>, request: Request, next: 
     }
     // A client takes a refusal as final, and most rest on the ledger's state in memory.
     let is_final = matches!(response.status().as_u16(), 404 | 409 | 410 | 413 | 422);
-    if is_final && has_token && node.confirmed().is_ok_and(|view| !view.is_intact()) {
+    let is_damaged = |queue: String| node.confirmed().is_ok_and(|view| !view.is_intact(&queue));
+    if is_final && has_token && queue.is_some_and(is_damaged) {
         response = Problem::damaged_state().into_response();
     }
     // A 404 that a leader has given comes with no `Problem`, and stands.

@@ -8,7 +8,6 @@ use axum::response::IntoResponse;
 use serde::Deserialize;
 use tutti_api::{KeyRole, KeySet, KeySets};
 use tutti_keys::{INSECURE_WARNING, is_test_key, key_lines};
-use tutti_ledger::View;
 use tutti_records::{Alternate, DEFAULT_QUEUE, KeyChange, KeySetRecord, QueueChange, Refusal};
 
 use super::call::{Answer, Call, Force, Leading};
@@ -79,7 +78,7 @@ async fn find_set(call @ Call { node, queue, .. }: &Call, digest: Option<&str>) 
         return Ok(first);
     }
     check_may_answer(node)?;
-    let view = Some(call.fresh().await?).filter(View::is_intact).ok_or_else(Problem::damaged_state)?;
+    let view = Some(call.fresh().await?).filter(|view| view.is_intact(queue)).ok_or_else(Problem::damaged_state)?;
     let sets = &view.state().queue(queue).ok_or_else(|| Refusal::NoSuchQueue(queue.clone()))?.sets;
     let Some(digest) = digest else { return Ok(SetKeys::in_ledger(&sets[sets.current])) };
     if let Some(set) = sets.all.iter().rfind(|set| key_digest(&set.verifying_key) == digest) {
@@ -117,7 +116,7 @@ async fn keys_in_manifest(call: &Call, set: &KeySetRecord) -> Answer<Option<Vec<
 
 pub(super) async fn list(Call { node, queue, .. }: Call, leader: Leading) -> Answer<Json<KeySets>> {
     let sets = leader.queue(&queue)?.sets;
-    if !leader.term.view().is_intact() {
+    if !leader.term.view().is_intact(&queue) {
         return Err(Problem::damaged_state());
     }
     let describe = |(id, set): (_, &KeySetRecord)| KeySet {
@@ -135,7 +134,7 @@ pub(super) async fn list(Call { node, queue, .. }: Call, leader: Leading) -> Ans
         first_batch_id: set.first_id,
         insecure: set.is_insecure,
     };
-    let fetching = leader.overview().await.get(&queue).and_then(|it| it.fetching.clone());
+    let fetching = leader.fetch_progress(&queue).await;
     Ok(Json(KeySets { sets: (0..).zip(&sets.all).map(describe).collect(), fetching }))
 }
 
@@ -160,7 +159,7 @@ pub(super) async fn switch(call: Call, leader: Leading) -> Answer<StatusCode> {
             check_stays_real(&sets, next)?;
         }
     }
-    let fetching = leader.overview().await.get(queue).and_then(|it| it.fetching.clone());
+    let fetching = leader.fetch_progress(queue).await;
     if let Some(fetching) = fetching.filter(|fetching| !force && fetching.name == *name && !fetching.ready) {
         return Err(Problem::unavailable(format!("{fetching}; wait, or switch with force")).public());
     }

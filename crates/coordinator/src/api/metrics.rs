@@ -11,6 +11,7 @@ use axum::Extension;
 use axum::extract::State;
 use axum::http::header;
 use axum::response::IntoResponse;
+use bytes::Bytes;
 use prometheus_client::encoding::text::{encode, encode_registry};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -65,9 +66,11 @@ const QUEUE_GAUGES: [QueueGauge; 13] = [
 
 pub(super) async fn metrics(State(node): State<Arc<Node>>, caller: Option<Extension<Caller>>) -> impl IntoResponse {
     let text = if caller.is_some_and(|caller| caller.scope.is_none()) {
-        node.scrapes.share(async { render(&node).await.into() }).await
+        node.scrapes.share(read(node.clone(), render)).await
     } else {
-        node.public_scrapes.share(async { withhold_queues(render(&node).await).into() }).await
+        node.public_scrapes
+            .share(read(node.clone(), |node, leads, queues| withhold_queues(render(node, leads, queues))))
+            .await
     };
     ([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text)
 }
@@ -82,18 +85,24 @@ fn withhold_queues(text: String) -> String {
     rest.replace("\ntutti_queues_withheld 0\n", "\ntutti_queues_withheld 1\n")
 }
 
-async fn render(node: &Node) -> String {
+/// A thousand queues have 24,000 series, which would hold an async thread up.
+async fn read(node: Arc<Node>, write: fn(&Node, bool, &[QueueHealth]) -> String) -> Bytes {
     let leader = node.leader();
     let queues = if let Some(leader) = &leader { health(leader).await } else { Vec::new() };
+    let writing = tokio::task::spawn_blocking(move || write(&node, leader.is_some(), &queues));
+    writing.await.expect("writing the metrics does not panic").into()
+}
+
+fn render(node: &Node, leads: bool, queues: &[QueueHealth]) -> String {
     let mut gauges = Registry::with_prefix("tutti");
-    gauges.register("leading", "1 if this coordinator leads", ConstGauge::new(i64::from(leader.is_some())));
+    gauges.register("leading", "1 if this coordinator leads", ConstGauge::new(i64::from(leads)));
     gauges.register("queues_withheld", "1 if the queues' figures need a token for all queues", ConstGauge::new(0));
     add_ledger(&mut gauges, node);
     let expiries = node.credentials.first_expiries().map(|(it, date)| (it.label(), date.unix_timestamp() as f64));
     let help = "When the oldest trusted certificate of each authority expires, with all that it has signed";
     gauges.register("authority_expiry_timestamp_seconds", help, labelled("authority", expiries));
     add_keys(&mut gauges, node);
-    add_queues(&mut gauges, &queues);
+    add_queues(&mut gauges, queues);
 
     let mut text = String::new();
     encode_registry(&mut text, &node.metrics.registry).expect("a String takes any text");
@@ -128,7 +137,7 @@ fn add_ledger(gauges: &mut Registry, node: &Node) {
 }
 
 fn add_keys(gauges: &mut Registry, node: &Node) {
-    let queues = node.queues.borrow().clone();
+    let queues = node.queues.borrow();
     let mut add = |name, help, read: &dyn Fn(&KeySets) -> usize| {
         let in_service = queues.iter().filter(|queue| !queue.is_removed);
         gauges.register(name, help, labelled("queue", in_service.map(|it| (&*it.name, read(&it.sets) as f64))));
@@ -161,14 +170,15 @@ fn add_queues(gauges: &mut Registry, queues: &[QueueHealth]) {
 }
 
 async fn health(leader: &Leader) -> Vec<QueueHealth> {
-    let overview = leader.overview().await;
-    let describe = |it: &QueueOverview| {
+    let overview = leader.overview(None).await;
+    let hindrances = leader.hindrances();
+    let describe = |it: &Arc<QueueOverview>| {
         let mut queue = it.queue.clone();
-        leader.add_own_refusals(&overview, &mut queue);
+        hindrances.complete(&mut queue);
         let are_other_keys_ready = it.fetching.as_ref().is_some_and(|progress| progress.ready);
         QueueHealth { queue, summary: it.summary.clone(), are_other_keys_ready }
     };
-    overview.0.iter().map(describe).collect()
+    overview.iter().map(describe).collect()
 }
 
 /// A gauge for each of a label's values.

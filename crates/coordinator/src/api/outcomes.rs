@@ -65,23 +65,14 @@ pub(super) async fn receipt(call: Call) -> Answer<Json<Receipt>> {
 
 /// A [`Batch`] in JSON. An outcome is given as it was stored.
 async fn batch_json(call @ Call { node, queue, .. }: &Call) -> Answer<Bytes> {
-    let (id, Wait { wait }) = (call.batch_id()?, call.query()?);
-    let wait = Duration::try_from_secs_f64(wait.min(WAIT_S_MAX))
-        .map_err(|_| Problem::bad_request("wait is a number of seconds, and not negative"))?;
-
+    let (id, wait) = (call.batch_id()?, wait_of(call)?);
     let has_outcome = |state: &State| is_given_out(state, queue, id) && state.batch(queue, id).is_none();
     let mut view = node.confirmed()?;
     if !wait.is_zero() && !is_given_out(view.state(), queue, id) {
         view = call.fresh().await?;
     }
     if !wait.is_zero() && view.state().batch(queue, id).is_some() {
-        // Without contact, the outcome could come unnoticed.
-        tokio::select! {
-            _ = timeout(wait, node.until_confirmed(has_outcome)) => {}
-            () = node.contact.broken() => {
-                return Err(Problem::no_answer("this coordinator has lost contact with the ledger; ask another"));
-            }
-        }
+        hold(call, wait, node.until_confirmed(has_outcome)).await?;
         view = node.confirmed()?;
     }
     if has_outcome(view.state())
@@ -90,6 +81,19 @@ async fn batch_json(call @ Call { node, queue, .. }: &Call) -> Answer<Bytes> {
         return outcome::for_clients(id, outcome);
     }
     fresh_batch_json(call, id).await
+}
+
+fn wait_of(call: &Call) -> Answer<Duration> {
+    Duration::try_from_secs_f64(call.query::<Wait>()?.wait.min(WAIT_S_MAX))
+        .map_err(|_| Problem::bad_request("wait is a number of seconds, and not negative"))
+}
+
+/// Holds a request until there is news, for at most `wait`. Without contact, the news could come unnoticed.
+async fn hold(Call { node, .. }: &Call, wait: Duration, news: impl Future<Output = ()>) -> Answer<()> {
+    tokio::select! {
+        _ = timeout(wait, news) => Ok(()),
+        () = node.contact.broken() => Err(Problem::no_answer("this coordinator has lost contact with the ledger; ask another")),
+    }
 }
 
 async fn fresh_batch_json(call @ Call { queue, .. }: &Call, id: BatchId) -> Answer<Bytes> {
@@ -126,7 +130,13 @@ fn missing(id: BatchId) -> Problem {
 
 pub(super) async fn list(call: Call) -> Answer<Response> {
     let (Page { after, limit }, Call { node, queue, .. }) = (call.query()?, &call);
-    let limit = limit.unwrap_or(usize::MAX).min(PAGE_OUTCOMES_MAX);
+    let (limit, wait) = (limit.unwrap_or(usize::MAX).min(PAGE_OUTCOMES_MAX), wait_of(&call)?);
+    if !wait.is_zero() {
+        if call.progress(&node.confirmed()?).is_err() {
+            call.progress(&call.fresh().await?)?;
+        }
+        hold(&call, wait, node.until_outcome_after(queue, after)).await?;
+    }
     let mut view = node.confirmed()?;
     if view.state().progress(queue).last_published < after.saturating_add(limit.max(1) as u64) {
         view = call.fresh().await?;
@@ -204,7 +214,7 @@ pub(super) async fn stream(call: Call) -> Answer<Response> {
         let Call { node, caller, queue, .. } = &call;
         tokio::select! {
             biased;
-            () = node.until_confirmed(|state| state.progress(queue).last_published > after) => {}
+            () = node.until_outcome_after(queue, after) => {}
             () = node.contact.broken() => return None,
         }
         let read = async { outcomes_after(&call, node.confirmed()?, after, READ_OUTCOMES_MAX).await };

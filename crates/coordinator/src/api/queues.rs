@@ -19,7 +19,7 @@ use super::call::{Answer, Call, Leading};
 use super::key_change::{check_may_follow, vet};
 use super::ticket;
 use crate::keyring::OpenKeys;
-use crate::leader::{Leader, Overview};
+use crate::leader::{Hindrances, Leader, Overview};
 use crate::node::Node;
 use crate::problem::Problem;
 
@@ -60,23 +60,15 @@ impl Wanted {
 }
 
 pub(super) async fn list(call: Call, leader: Leading) -> Answer<Json<Vec<Queue>>> {
-    let overview = leader.overview().await;
-    let mut queues = overview.queues();
-    queues.retain(|queue| call.caller.sees(&queue.name));
-    complete(&leader, &overview, &mut queues);
-    Ok(Json(queues))
+    let overview = leader.overview(call.caller.scope.clone()).await;
+    Ok(Json(completed(&overview, &leader.hindrances())))
 }
 
-/// Adds what the scheduler does not know to its view of these queues.
-pub(super) fn complete(leader: &Leader, overview: &Overview, queues: &mut [Queue]) {
-    let view = leader.term.view();
-    for queue in queues {
-        leader.add_own_refusals(overview, queue);
-        // The ids that a restore skipped may lie behind the batches that wait.
-        if !view.state().restores().is_empty() {
-            queue.last_accepted = queue.last_accepted.max(view.state().progress(&queue.name).last_accepted);
-        }
-    }
+/// The scheduler's view of these queues, with what it does not know.
+pub(super) fn completed(overview: &Overview, hindrances: &Hindrances) -> Vec<Queue> {
+    let mut queues = Vec::from_iter(overview.iter().map(|it| it.queue.clone()));
+    queues.iter_mut().for_each(|queue| hindrances.complete(queue));
+    queues
 }
 
 pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
@@ -96,6 +88,7 @@ pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
     }
     if !wanted.force && leader.queue(queue).is_err() {
         vet(node, &keys).await?;
+        check_a_worker_can_open(&leader, &keys)?;
     }
     let settings = wanted.over(QueueSettings::default());
     let fit = leader.view(|scheduler, _| scheduler.fit(queue, &settings, &keys.record, &keys.proof_system.workload()));
@@ -106,6 +99,22 @@ pub(super) async fn add(call: Call, leader: Leading) -> Answer<Json<Fit>> {
         change(&call, &leader, QueueChange::Add { settings, keys: keys.record.clone() }).await?;
     }
     Ok(Json(fit))
+}
+
+/// More workers of the same kind would be no cure, so this is not left to [`Fit`]. With no worker, nothing is known.
+fn check_a_worker_can_open(leader: &Leader, keys: &OpenKeys) -> Answer<()> {
+    let lacks = |(has, threads)| {
+        Some((has, keys.proof_system.worker_mib_min(threads))).filter(|&(has, needs)| (1..needs).contains(&has))
+    };
+    let lacking: Option<Vec<_>> = leader.machines().into_iter().map(lacks).collect();
+    let Some((has, needs)) = lacking.into_iter().flatten().min_by_key(|(has, needs)| needs - has) else {
+        return Ok(());
+    };
+    Err(Problem::conflict(format!(
+        "no worker can open the keys `{}`: a slice needs --memory {needs} or more, and the nearest worker has {has}. Give the \
+         workers more memory, make keys with a smaller --rows-log2, or force it",
+        keys.record.name
+    )))
 }
 
 /// Opens the keys in the folder that has the queue's name, unless the queue has changed from those to another folder's.

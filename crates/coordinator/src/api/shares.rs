@@ -3,6 +3,7 @@
 //! The open files are divided like this. Each of the two lobbies has a quarter. Clients have an eighth, and so do the
 //! requests that standbys forward. The last quarter is kept for the workers, the ledger and the coordinator's own files.
 
+use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
@@ -26,7 +27,9 @@ const SMALL_ANSWER_BYTES_MAX: usize = 8 << 10;
 /// The shares of the tokens that are in use.
 pub(super) struct Shares {
     connections_max: usize,
-    by_token: Mutex<Vec<Weak<Share>>>,
+    by_token: Mutex<HashMap<String, Weak<Share>>>,
+    /// Has a clone for each connection.
+    connections: Arc<()>,
 }
 
 /// What all the connections of one token have between them.
@@ -45,7 +48,7 @@ pub(super) struct Share {
 /// One connection's place in a token's share.
 pub(super) struct Place {
     pub share: Arc<Share>,
-    _counted: Arc<()>,
+    _counted: [Arc<()>; 2],
 }
 
 /// How many connections clients may have, and how many standbys may.
@@ -55,19 +58,20 @@ pub(super) fn connections_max() -> usize {
 
 impl Shares {
     pub fn new(connections_max: usize) -> Self {
-        Shares { connections_max, by_token: Mutex::default() }
+        Shares { connections_max, by_token: Mutex::default(), connections: Arc::default() }
     }
 
     /// Counts a connection against a token. A token may hold only as many as it leaves free, so each leaves room for the
     /// next.
     pub fn admit(&self, token_id: &str) -> Result<Place, Problem> {
         let mut by_token = self.by_token.lock();
-        by_token.retain(|share| share.strong_count() > 0);
-        let in_use: usize = by_token.iter().filter_map(Weak::upgrade).map(|share| share.connections()).sum();
-        let known = by_token.iter().filter_map(Weak::upgrade).find(|share| share.token_id == token_id);
-        let share = known.unwrap_or_else(|| {
+        let in_use = Arc::strong_count(&self.connections) - 1;
+        let share = by_token.get(token_id).and_then(Weak::upgrade).unwrap_or_else(|| {
+            if by_token.len() == by_token.capacity() {
+                by_token.retain(|_, share| share.strong_count() > 0);
+            }
             let share = Arc::new(Share { token_id: token_id.into(), ..Share::default() });
-            by_token.push(Arc::downgrade(&share));
+            by_token.insert(token_id.into(), Arc::downgrade(&share));
             share
         });
         let (held, free) = (share.connections(), self.connections_max.saturating_sub(in_use));
@@ -77,7 +81,7 @@ impl Shares {
                 format!("this token has {held} connections to this coordinator, and may have no more; {advice}");
             return Err(Problem::unavailable(detail).public());
         }
-        Ok(Place { _counted: share.connections.clone(), share })
+        Ok(Place { _counted: [share.connections.clone(), self.connections.clone()], share })
     }
 }
 

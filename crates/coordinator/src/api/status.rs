@@ -1,35 +1,54 @@
 //! How the cluster is doing.
 
+use std::collections::BTreeMap;
+
 use axum::Json;
-use tutti_api::{Circuit, Coordinator, Shape, Snapshot, Status, Timeline, Workers};
+use serde::Deserialize;
+use tutti_api::{Circuit, Coordinator, Queue, Shape, Snapshot, Status, Timeline, Workers};
 use tutti_keys::Manifest;
 use tutti_ledger::Health;
-use tutti_records::QueueRecord;
+use tutti_records::Refusal;
 
 use super::call::{Answer, Call, Leading};
 use super::copies;
-use super::queues::complete;
-use crate::leader::{Leader, Overview, QueueOverview};
+use super::queues::completed;
+use crate::leader::QueueOverview;
 use crate::node::Node;
 use crate::problem::Problem;
 use crate::roster::{CoordinatorRecord, OtherCoordinator};
 use crate::stray;
 
+/// The most queues that are named for one problem, and the most problems of other queues. `queues` has each queue's own.
+const NAMES_MAX: usize = 3;
+const OTHER_PROBLEMS_MAX: usize = 30;
+
+#[derive(Deserialize)]
+struct Wanted {
+    /// Whether to leave the other queues out.
+    #[serde(default)]
+    alone: bool,
+}
+
 /// One queue, and the fleet as it affects that queue. Only a token for the whole fleet is told of any other problems.
-pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader: Leading) -> Answer<Json<Status>> {
+pub(super) async fn status(call: Call, leader: Leading) -> Answer<Json<Status>> {
+    let (Wanted { alone }, Call { node, caller, queue: name, .. }) = (call.query()?, call);
     let (mut members, member_problems) = node.members.describe().await;
-    let overview = leader.overview().await;
-    let QueueOverview { record, queue, summary, .. } = leader.queue_in(&overview, &name)?;
-    let (view, health) = (leader.term.view(), node.ledger.health());
+    let overview = leader.overview((alone || caller.scope.is_some()).then(|| name.clone())).await;
+    let QueueOverview { queue, summary, .. } = leader.queue_in(&overview, &name)?;
+    let (hindrances, health) = (leader.hindrances(), node.ledger.health());
+    let view = &hindrances.view;
+    let record = view.state().queue(&name).ok_or_else(|| Refusal::NoSuchQueue(name.clone()))?;
     let progress = view.state().progress(&name);
     let mut copies = copies::all(&node, &health);
-    let (mut summary, mut own, mut queues) = (summary.clone(), queue.clone(), overview.queues());
-    queues.retain(|queue| caller.sees(&queue.name));
+    let (mut summary, mut own) = (summary.clone(), queue.clone());
 
-    summary.problems.extend(daemon_problems(&node, &leader, record));
+    summary.problems.extend(hindrances.problems(&name));
     if caller.scope.is_none() {
         summary.problems.extend(node.workers.all_serve_another().then(|| stray::SERVE_ANOTHER.into()));
-        summary.problems.extend(problems_for_operators(&node, &leader, &name, &overview));
+        let others = overview.iter().map(|it| &it.queue).filter(|other| other.name != *name);
+        let problems_of = |other: &Queue| [other.problems.clone(), hindrances.problems(&other.name)].concat();
+        summary.problems.extend(name_queues(others.map(|other| (&*other.name, problems_of(other)))));
+        summary.problems.extend(problems_for_operators(&node));
         summary.problems.extend(copies::problems(&node, &health).into_iter().chain(member_problems));
     } else {
         // A copy's own words can name any queue.
@@ -38,8 +57,7 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
             *detail = if works { "works" } else { "does not work" }.into();
         }
     }
-    leader.add_own_refusals(&overview, &mut own);
-    complete(&leader, &overview, &mut queues);
+    hindrances.complete(&mut own);
     let current = &record.sets[record.sets.current];
     let keys = node.keyring.get(current).and_then(Result::ok);
     let status = Status {
@@ -70,7 +88,7 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
         insecure_keys: current.is_insecure,
         credentials: Some(node.credentials.status(&node.workers)),
         circuit: keys.map(|keys| circuit(&keys.manifest, keys.proof_system.state_length())),
-        queues,
+        queues: completed(&overview, &hindrances),
         coordinators: coordinators(&node, &health),
         ledger: members,
         ledger_id: view.state().ledger().to_string(),
@@ -79,33 +97,36 @@ pub(super) async fn status(Call { node, caller, queue: name, .. }: Call, leader:
     Ok(Json(status))
 }
 
-/// What is wrong with the queues other than `shown`, with the credentials, and with the other coordinators.
-fn problems_for_operators(node: &Node, leader: &Leader, shown: &str, overview: &Overview) -> Vec<String> {
-    let mut problems = Vec::new();
-    for QueueOverview { queue: other, record, .. } in overview.0.iter().filter(|it| it.queue.name != shown) {
-        let its_own = [other.problems.clone(), daemon_problems(node, leader, record)].concat();
-        problems.extend(its_own.iter().map(|problem| format!("queue `{}`: {problem}", other.name)));
+/// Each queue's problems after its name. A problem that many queues share comes once, and before the rest.
+fn name_queues<'a>(queues: impl Iterator<Item = (&'a str, Vec<String>)>) -> Vec<String> {
+    let mut by_problem = BTreeMap::<String, Vec<&str>>::new();
+    for (name, problems) in queues {
+        problems.into_iter().for_each(|problem| by_problem.entry(problem).or_default().push(name));
     }
-    problems.extend(node.credentials.problem());
-    for other in node.other_coordinators().iter().filter(|other| other.is_running()) {
-        problems.extend(other.why_out_of_service().map(|why| format!("{} cannot serve: {why}", other.record.name)));
+    let (mut shared, mut lines) = (Vec::new(), Vec::new());
+    for (problem, names) in by_problem {
+        match names.split_at_checked(NAMES_MAX).filter(|(_, more)| !more.is_empty()) {
+            Some((named, more)) => {
+                shared.push(format!("queues `{}` and {} more: {problem}", named.join("`, `"), more.len()))
+            }
+            None => lines.extend(names.iter().map(|name| format!("queue `{name}`: {problem}"))),
+        }
     }
-    problems
+    lines.sort();
+    shared.append(&mut lines);
+    if let Some(left_out) = shared.len().checked_sub(OTHER_PROBLEMS_MAX).filter(|&count| count > 0) {
+        shared.truncate(OTHER_PROBLEMS_MAX);
+        shared
+            .push(format!("the queues have {left_out} more problems; `tutti status --queue NAME` shows a queue's own"));
+    }
+    shared
 }
 
-/// What is wrong with a queue that the scheduler cannot see: with its bodies, its room in the ledger, its keys, or its checks.
-fn daemon_problems(node: &Node, leader: &Leader, record: &QueueRecord) -> Vec<String> {
-    let mut problems = leader.lost_body_problems(&record.name);
-    problems.extend(leader.obstacle().into_iter().chain(leader.why_no_room(&record.name)));
-    for index in record.sets.in_service() {
-        match node.keyring.get(&record.sets[index]) {
-            Some(Ok(keys)) => {
-                problems.extend(keys.flaw.clone().into_iter().chain(keys.splitters.problem()));
-                problems.extend(keys.checker.problem().into_iter().chain(keys.store.problems()));
-            }
-            Some(Err(unopened)) => problems.push(unopened.to_string()),
-            None => {}
-        }
+/// What is wrong with the credentials, and with the other coordinators.
+fn problems_for_operators(node: &Node) -> Vec<String> {
+    let mut problems = Vec::from_iter(node.credentials.problem());
+    for other in node.other_coordinators().iter().filter(|other| other.is_running()) {
+        problems.extend(other.why_out_of_service().map(|why| format!("{} cannot serve: {why}", other.record.name)));
     }
     problems
 }
@@ -144,8 +165,9 @@ fn circuit(manifest: &Manifest, state_length: usize) -> Circuit {
 }
 
 pub(super) async fn snapshot(call: Call, leader: Leading) -> Answer<Json<Snapshot>> {
-    let (mut snapshot, overview) = leader.snapshot(call.caller.scope.clone()).await;
-    complete(&leader, &overview, &mut snapshot.queues);
+    let mut snapshot = leader.snapshot(call.caller.scope.clone()).await;
+    let hindrances = leader.hindrances();
+    snapshot.queues.iter_mut().for_each(|queue| hindrances.complete(queue));
     let revoked = call.node.credentials.revoked().borrow().iter().cloned().collect();
     Ok(Json(Snapshot { revoked, ..snapshot }))
 }
@@ -153,4 +175,18 @@ pub(super) async fn snapshot(call: Call, leader: Leading) -> Answer<Json<Snapsho
 pub(super) async fn timeline(call: Call, leader: Leading) -> Answer<Json<Timeline>> {
     let detail = "only the last few batches of the present leader have timelines";
     leader.timeline(call.queue.clone(), call.batch_id()?).await.map(Json).ok_or_else(|| Problem::not_found(detail))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thousand_queues_problems_take_a_few_lines() {
+        let names = Vec::from_iter((0..1000).map(|number| format!("q{number}")));
+        let lines = name_queues(names.iter().map(|name| (&**name, vec!["no room".into(), format!("{name} is late")])));
+        assert_eq!(lines[..2], ["queues `q0`, `q1`, `q2` and 997 more: no room", "queue `q0`: q0 is late"]);
+        assert_eq!(lines.len(), OTHER_PROBLEMS_MAX + 1);
+        assert!(lines[OTHER_PROBLEMS_MAX].starts_with("the queues have 971 more problems"));
+    }
 }

@@ -61,7 +61,7 @@ pub(super) async fn revoke(call: Call, leader: Leading) -> Answer<Json<Revoked>>
     let is_revoked = node.credentials.revoked().borrow().contains(&name);
     let is_known = was_connected
         || is_revoked
-        || leader.snapshot(None).await.0.workers.iter().any(|worker| *worker.name == *name)
+        || leader.snapshot(None).await.workers.iter().any(|worker| *worker.name == *name)
         || (JoinToken::is_id(&name) && admissions.lists_join_token(&name).await);
     if let Some(why) = why_not_revocable(&name, is_known || not_a_token, &node.tokens.borrow()) {
         return Err(Problem::bad_request(why));

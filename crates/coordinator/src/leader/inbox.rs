@@ -61,6 +61,7 @@ impl Leader {
                 }
                 News::Left(link) => {
                     state.followers.remove(&link);
+                    state.machines.remove(&link);
                     self.apply(&mut state, Event::Left(link));
                 }
                 News::Marker { .. } => {}

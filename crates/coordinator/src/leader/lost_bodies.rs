@@ -72,6 +72,9 @@ impl LostBodies {
     /// The batches that wait for their bodies, each with whether every copy has answered.
     pub fn of<'a>(&self, state: &'a State) -> Vec<(&'a str, BatchId, bool)> {
         let all = self.0.lock();
+        if all.is_empty() {
+            return Vec::new();
+        }
         let find = |upload| all.iter().find(|absence| absence.upload == upload);
         state.waiting().filter_map(|(queue, id, body)| Some((queue, id, find(body.upload)?.is_certain))).collect()
     }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use rustix::time::{ClockId, clock_gettime};
 use tokio::sync::{mpsc, oneshot};
 use tutti_api::{FetchProgress, Queue, Snapshot, Summary, Timeline};
-use tutti_records::{BatchId, QueueName, QueueRecord};
+use tutti_records::{BatchId, QueueName};
 use tutti_scheduler::Survey;
 
 use super::{Leader, State};
@@ -21,10 +21,9 @@ const REST_FACTOR: u32 = 9;
 const REST_MAX: Duration = Duration::from_millis(500);
 
 /// Every queue in service, the oldest first.
-pub(crate) struct Overview(pub Vec<QueueOverview>);
+pub(crate) type Overview = Arc<[Arc<QueueOverview>]>;
 
 pub(crate) struct QueueOverview {
-    pub record: QueueRecord,
     pub queue: Queue,
     pub summary: Summary,
     /// How far the workers have got with the set of keys beside the current one.
@@ -39,7 +38,8 @@ type Answer = Box<dyn FnOnce() + Send>;
 /// What has been copied in one turn at the lock.
 pub(super) struct Copies<'a> {
     survey: Survey<'a>,
-    overview: Option<Arc<Overview>>,
+    overview: Option<Overview>,
+    queues: HashMap<QueueName, Option<Arc<QueueOverview>>>,
     snapshots: HashMap<Option<QueueName>, Arc<Snapshot>>,
     timelines: HashMap<(QueueName, BatchId), Option<Arc<Timeline>>>,
 }
@@ -49,51 +49,53 @@ impl<'a> Copies<'a> {
         Copies {
             survey: state.scheduler.survey(),
             overview: None,
+            queues: HashMap::new(),
             snapshots: HashMap::new(),
             timelines: HashMap::new(),
         }
     }
 
-    fn overview(&mut self) -> Arc<Overview> {
-        self.overview.get_or_insert_with(|| Overview::new(&self.survey)).clone()
+    fn overview(&mut self) -> Overview {
+        let survey = &self.survey;
+        let make = || survey.queues().into_iter().filter_map(|queue| QueueOverview::new(survey, queue)).collect();
+        self.overview.get_or_insert_with(make).clone()
+    }
+
+    fn queue(&mut self, name: &QueueName) -> Option<Arc<QueueOverview>> {
+        let make = || QueueOverview::new(&self.survey, self.survey.queues().into_iter().find(|it| it.name == **name)?);
+        self.queues.entry(name.clone()).or_insert_with(make).clone()
     }
 }
 
-impl Overview {
-    fn new(survey: &Survey) -> Arc<Overview> {
-        let describe = |queue: Queue| {
-            Some(QueueOverview {
-                record: survey.queue(&queue.name)?.clone(),
-                summary: survey.summary(&queue.name)?,
-                fetching: survey.fetch_progress(&queue.name),
-                queue,
-            })
-        };
-        Arc::new(Overview(survey.queues().into_iter().filter_map(describe).collect()))
-    }
-
-    pub fn get(&self, name: &str) -> Option<&QueueOverview> {
-        self.0.iter().find(|it| it.queue.name == name)
-    }
-
-    pub fn queues(&self) -> Vec<Queue> {
-        self.0.iter().map(|it| it.queue.clone()).collect()
+impl QueueOverview {
+    fn new(survey: &Survey, queue: Queue) -> Option<Arc<Self>> {
+        let (summary, fetching) = (survey.summary(&queue.name)?, survey.fetch_progress(&queue.name));
+        Some(Arc::new(QueueOverview { queue, summary, fetching }))
     }
 }
 
 impl Leader {
-    pub async fn overview(&self) -> Arc<Overview> {
-        self.ask(|copies, _, _| copies.overview()).await
+    /// Every queue, or only the one that is named.
+    pub async fn overview(&self, only: Option<QueueName>) -> Overview {
+        self.ask(move |copies, _, _| match &only {
+            Some(name) => copies.queue(name).into_iter().collect(),
+            None => copies.overview(),
+        })
+        .await
     }
 
-    /// Every worker, and the batches of one queue or of all, with an overview of the same moment.
-    pub async fn snapshot(&self, only: Option<QueueName>) -> (Snapshot, Arc<Overview>) {
+    /// How far the workers have got with the set of keys that a queue has beside its current one.
+    pub async fn fetch_progress(&self, queue: &QueueName) -> Option<FetchProgress> {
+        self.overview(Some(queue.clone())).await.first()?.fetching.clone()
+    }
+
+    /// Every worker, and the batches of one queue or of all.
+    pub async fn snapshot(&self, only: Option<QueueName>) -> Snapshot {
         let asking = self.ask(move |copies, _, now| {
             let make = || Arc::new(copies.survey.snapshot(now, only.as_deref()));
-            (copies.snapshots.entry(only.clone()).or_insert_with(make).clone(), copies.overview())
+            copies.snapshots.entry(only.clone()).or_insert_with(make).clone()
         });
-        let (snapshot, overview) = asking.await;
-        (Arc::unwrap_or_clone(snapshot), overview)
+        Arc::unwrap_or_clone(asking.await)
     }
 
     pub async fn timeline(&self, queue: QueueName, id: BatchId) -> Option<Timeline> {
@@ -123,26 +125,7 @@ impl Leader {
 
     /// One queue of an overview, or why it has no such queue.
     pub fn queue_in<'a>(&self, overview: &'a Overview, name: &QueueName) -> Result<&'a QueueOverview, Problem> {
-        overview.get(name).ok_or_else(|| self.why_no_queue(name))
-    }
-
-    /// Why this leader cannot save any queue's batches, if it cannot.
-    pub fn obstacle(&self) -> Option<String> {
-        self.context.ledger.health().trouble.map(|why| format!("the leader cannot save batches: {why}"))
-    }
-
-    /// Adds to the scheduler's view of a queue the reasons to refuse a batch that the scheduler cannot see.
-    pub fn add_own_refusals(&self, overview: &Overview, queue: &mut Queue) {
-        let sets = overview.get(&queue.name).map(|it| &it.record.sets);
-        let keyring = &self.context.keyring;
-        let unusable = sets.and_then(|sets| match keyring.get(&sets[sets.current])? {
-            Ok(keys) => keys.flaw.clone(),
-            Err(unopened) => Some(unopened.to_string()),
-        });
-        for why in self.why_no_room(&queue.name).into_iter().chain(self.obstacle()).chain(unusable) {
-            queue.admitting = false;
-            queue.problems.push(why);
-        }
+        overview.iter().map(|it| &**it).find(|it| it.queue.name == **name).ok_or_else(|| self.why_no_queue(name))
     }
 
     pub(super) async fn keep_describing(&self, mut requests: mpsc::UnboundedReceiver<Request>) -> Infallible {

@@ -24,7 +24,7 @@ impl TermContext {
         if !is_standby {
             return;
         }
-        for (queue, _) in view.state().standings() {
+        for queue in view.state().busy_queues() {
             for (id, _) in view.state().batches(queue).take(self.config.tuning.batches_at_once) {
                 readings.entry((queue.clone(), id)).or_insert_with(|| {
                     let (needs_room, is_wanted) = oneshot::channel();

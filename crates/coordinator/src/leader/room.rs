@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tutti_ledger::{Error, Ledger};
-use tutti_records::{QueueName, Refusal, Seed};
+use tutti_records::{QueueName, Refusal, Seed, State};
 
 use super::{Leader, hints};
 use crate::upload::PIECE_BYTES_MAX;
@@ -31,18 +31,17 @@ impl RefusedBodies {
 
 impl Leader {
     /// Why the ledger would refuse the queue's next body, if that is known.
-    pub fn why_no_room(&self, queue: &str) -> Option<String> {
-        let view = self.term.view();
-        let last_bytes = view.state().batches(queue).next_back().map_or(0, |(_, batch)| batch.bytes);
+    pub(super) fn why_no_room(&self, state: &State, queue: &str) -> Option<String> {
+        let last_bytes = state.batches(queue).next_back().map_or(0, |(_, batch)| batch.bytes);
         if let Some(bytes) = self.refused_bodies.0.lock().get(queue) {
             Some(format!(
                 "the ledger did not take this queue's last body, of {bytes} bytes; make room in the archive and on the \
                  coordinators' disks"
             ))
-        } else if view.state().mirrors() == 1 && self.context.disk.is_full() {
+        } else if state.mirrors() == 1 && self.context.disk.is_full() {
             Some("the coordinator's disk is full; make room on it".into())
         } else {
-            (!view.state().has_room(queue, last_bytes)).then(|| Refusal::Full.to_string())
+            (!state.has_room(queue, last_bytes)).then(|| Refusal::Full.to_string())
         }
     }
 

@@ -94,7 +94,7 @@ impl Leader {
             }
             if matches!(saved, Err(NotSaved::KeysChanged)) {
                 leader.catch_up();
-                leader.check_queues()?;
+                leader.check_queue(&upload.queue)?;
             }
             saved
         });

@@ -3,6 +3,7 @@
 //! They are listed in `coordinator/tokens`, one on a line: a name, a role, the token's BLAKE3 hash, and the queue that
 //! it is for, or `*` for all. The list holds no token itself, so reading it lets nobody in.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::path::Path;
 use std::str::FromStr;
@@ -51,7 +52,11 @@ impl Grant {
 
 /// Every token that the API accepts, by name.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Tokens(Vec<(String, Grant)>);
+pub struct Tokens {
+    listed: Vec<(String, Grant)>,
+    /// The same by their hashes, since every request looks its token up.
+    by_hash: HashMap<blake3::Hash, Grant>,
+}
 
 impl Tokens {
     /// Reads the list from the credentials in `dir`. The file `token` never stands in for it, since that may hold a
@@ -71,12 +76,16 @@ impl Tokens {
             "" => Err("it lists no token".into()),
             _ => text.split_inclusive('\n').filter(|line| !line.trim().is_empty()).map(parse_line).collect(),
         };
-        read(&path, parse).map(Tokens)
+        read(&path, parse).map(Tokens::of)
+    }
+
+    fn of(listed: Vec<(String, Grant)>) -> Self {
+        Tokens { by_hash: listed.iter().rev().map(|(_, grant)| (grant.hash, grant.clone())).collect(), listed }
     }
 
     /// Writes the list in place of the one in `dir`.
     pub fn save(&self, dir: &Path) -> Result<(), Error> {
-        let lines = self.0.iter().map(|(name, Grant { role, queue, hash })| {
+        let lines = self.listed.iter().map(|(name, Grant { role, queue, hash })| {
             format!("{name} {role} {hash} {}\n", queue.as_deref().unwrap_or(ALL_QUEUES))
         });
         write_private(&dir.join(LIST), &lines.collect::<String>())
@@ -85,36 +94,37 @@ impl Tokens {
     /// Makes a token for one queue, or with `None` for all, lists it, and returns it. It cannot be recovered from the list.
     pub fn add(&mut self, name: &str, role: TokenRole, queue: Option<&str>) -> Result<String, Error> {
         check_name(name)?;
-        if self.0.iter().any(|(taken, _)| taken == name) {
+        if self.listed.iter().any(|(taken, _)| taken == name) {
             return Err(Error::Refused(format!("a token is named {name} already; choose another name")));
         }
         let token = hex::encode(rand::random::<[u8; 32]>());
-        self.0.push((name.into(), Grant { role, queue: queue.map(Arc::from), hash: blake3::hash(token.as_bytes()) }));
+        let grant = Grant { role, queue: queue.map(Arc::from), hash: blake3::hash(token.as_bytes()) };
+        self.by_hash.insert(grant.hash, grant.clone());
+        self.listed.push((name.into(), grant));
         Ok(token)
     }
 
     /// Takes a token off the list, unless it is the last with the role `admin` for all queues.
     pub fn remove(&mut self, name: &str) -> Result<(), Error> {
-        if self.0.iter().all(|(listed, _)| listed != name) {
+        if self.listed.iter().all(|(listed, _)| listed != name) {
             return Err(Error::Refused(format!("no token is named {name}; `tutti credentials show` lists them")));
         }
         let is_fleet_admin = |grant: &Grant| grant.role == TokenRole::Admin && grant.queue.is_none();
         if self.grants().all(|(listed, grant)| listed == name || !is_fleet_admin(grant)) {
             return Err(Error::Refused(format!("{name} is the last admin token; add its successor first")));
         }
-        self.0.retain(|(listed, _)| listed != name);
+        *self = Tokens::of(self.listed.iter().filter(|(listed, _)| listed != name).cloned().collect());
         Ok(())
     }
 
     /// Each token's name, and what it grants.
     pub fn grants(&self) -> impl Iterator<Item = (&str, &Grant)> {
-        self.0.iter().map(|(name, grant)| (name.as_str(), grant))
+        self.listed.iter().map(|(name, grant)| (name.as_str(), grant))
     }
 
     /// What the holder of `token` is granted, if it is listed.
     pub fn find(&self, token: &str) -> Option<Grant> {
-        let hash = blake3::hash(token.as_bytes()); // Hashes compare in constant time.
-        self.0.iter().map(|(_, grant)| grant).find(|grant| grant.hash == hash).cloned()
+        self.by_hash.get(&blake3::hash(token.as_bytes())).cloned() // Its time can tell only of a hash.
     }
 
     /// Whether `text` may hold a token of any list, or most of one.
@@ -124,7 +134,7 @@ impl Tokens {
 
     /// Whether a token that was found earlier is still listed, and grants the same.
     pub fn contains(&self, grant: &Grant) -> bool {
-        self.0.iter().any(|(_, listed)| listed == grant)
+        self.by_hash.get(&grant.hash) == Some(grant)
     }
 }
 

@@ -146,7 +146,7 @@ impl Change {
 async fn wait_until_ready(client: &Client) -> Result<()> {
     let (_spinner, began) = (progress::spinner("The workers are fetching its keys"), Instant::now());
     loop {
-        let status = client.status().await?;
+        let status = client.status_alone().await?;
         let live_workers = client.snapshot().await?.workers.iter().filter(|worker| worker.state.is_alive()).count();
         if status.admitting && status.keys_missing == 0 && status.workers.alive as usize >= live_workers {
             return Ok(());
