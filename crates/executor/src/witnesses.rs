@@ -32,12 +32,15 @@ struct Idle {
 }
 
 impl Witnesses {
+    /// Starts no executor until a witness needs one.
+    pub fn new(keys: KeySet, budget: Budget) -> Self {
+        Witnesses { keys, budget, idle: Mutex::default() }
+    }
+
     /// Starts an executor from each thread of the ambient pool, so that the first batch does not wait for them. If that
     /// fails, the batch will say why. An executor has the priority of the thread that starts it, and ends with that thread.
-    pub fn start(keys: KeySet, budget: Budget) -> Self {
-        let witnesses = Witnesses { keys, budget, idle: Mutex::default() };
-        rayon::broadcast(|_| witnesses.start_one().map(|executor| witnesses.keep(executor)));
-        witnesses
+    pub fn start_all(&self) {
+        rayon::broadcast(|_| self.start_one().map(|executor| self.keep(executor)));
     }
 
     /// A slice's witness, and the processor time that it took. `F` must be the field of the keys.

@@ -46,8 +46,9 @@ async fn fetch(worker: &Worker, key: KeyId, threads: usize) -> anyhow::Result<()
         if let [set] = sets.as_slice() {
             set.assets.fetch(key.slice)?;
         }
-        let keys =
-            Vec::from_iter(sets.iter().map(|set| KeySet { store: set.folders.lock().clone(), ..set.keys.clone() }));
+        let keys = Vec::from_iter(
+            sets.iter().map(|set| KeySet { store: set.folders.lock().clone(), ..KeySet::clone(&set.keys) }),
+        );
         cache.fetch(&Vec::from_iter(&keys), key.slice)
     };
     let pool = new_pool("keys", threads, worker.options.nice + KEY_THREAD_NICENESS)?;

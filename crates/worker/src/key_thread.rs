@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Instant;
 
-use tracing::debug;
+use tracing::{debug, warn};
 use tutti_protocol::{KeyId, KeySetId, SliceId};
 use tutti_scheduler::{Agenda, KeyAction};
 
@@ -48,7 +48,7 @@ fn prepare(worker: &Worker, homes: Vec<(KeySetId, Vec<SliceId>)>, warm_before: &
     ids
 }
 
-/// The first set, and those of the others that fit in their part of the memory with all their caches and copies.
+/// The first set, and those of the resident others that fit in their part of the memory with all their caches and copies.
 fn sets_with_room(worker: &Worker, homes: Vec<(KeySetId, Vec<SliceId>)>) -> Vec<(Arc<OpenSet>, Vec<SliceId>)> {
     let (mut warm, mut room_bytes) = (Vec::new(), 0);
     for (id, mut slices) in homes {
@@ -58,8 +58,11 @@ fn sets_with_room(worker: &Worker, homes: Vec<(KeySetId, Vec<SliceId>)>) -> Vec<
         slices.truncate(set.prover.runs_max(worker));
         let (without_copies, with_copies) = set.prover.memory_bytes_to_precompute(worker, slices.len()).into_inner();
         if warm.is_empty() {
+            if let Err(error) = set.prover.enter_memory(worker) {
+                warn!(keys = set.named.name, "not warming: {error:#}");
+            }
             room_bytes = worker.budget.bytes().saturating_sub(without_copies) / ROOM_PARTS;
-        } else if !slices.is_empty() && with_copies <= room_bytes {
+        } else if !slices.is_empty() && set.prover.is_resident() && with_copies <= room_bytes {
             room_bytes -= with_copies;
         } else {
             continue;

@@ -6,7 +6,8 @@
 //! another's work, so a busy worker still answers probes, and work goes on while the leader changes. A circuit's own
 //! code, which may crash or hang on an input, runs in child processes ([`tutti_executor`]).
 //!
-//! A worker proves with any number of sets of keys, on both curves at once (`prover`), within one budget (`memory`).
+//! A worker proves with any number of sets of keys, on both curves at once (`prover`), within one budget (`memory`). Only
+//! some are in memory at a time (`residence`).
 //!
 //! A worker's disk is safe to lose: it fetches its keys again.
 //!
@@ -52,8 +53,8 @@ mod options;
 mod pools;
 mod prover;
 mod ready;
+mod residence;
 mod restart;
-mod seniority;
 mod sets;
 mod shared;
 mod speed;
@@ -84,7 +85,7 @@ use crate::loaded::LoadedKeys;
 pub use crate::memory::{default_mib, fixed_slack_mib, machine_mib, mib_with_slack, prover_bytes, useful_mib};
 pub use crate::options::Options;
 use crate::pools::new_pool;
-use crate::seniority::Seniority;
+use crate::residence::Crowding;
 use crate::sets::OpenSet;
 pub use crate::shared::{RunState, SharedAgenda};
 use crate::uplink::{Dialler, Uplink};
@@ -117,6 +118,7 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
 
     let boot = restart::boot();
     let worker = Worker::start(options, catalog, boot)?;
+    let hello = Hello { memory_mib: worker.memory_mib as u64, threads: worker.threads as u32, ..hello };
     dial(&worker.shared, &worker.options.coordinators, |address| Uplink {
         address,
         dialler: dialler.clone(),
@@ -184,7 +186,7 @@ struct Worker {
     memory_mib: usize,
     /// The part of that memory which all the sets' provers and keys share.
     budget: Budget,
-    seniority: Mutex<Seniority>,
+    crowding: Crowding,
     shared: Arc<SharedAgenda>,
     cache: Arc<Cache>,
     loaded: Arc<LoadedKeys>,
@@ -211,7 +213,7 @@ impl Worker {
             shared: Arc::new(SharedAgenda::new(agenda, loaded.clone(), &options.coordinators)),
             fault_injector: options.misbehave.map(FaultInjector::new),
             budget: Budget::new(memory::budget_bytes(threads, memory_mib), threads),
-            seniority: Mutex::new(Seniority::new(threads, memory_mib)),
+            crowding: Crowding::default(),
             open_sets: Mutex::default(),
             options,
             catalog,

@@ -10,18 +10,20 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use tutti_circuit::{Footprint, Shape};
 use tutti_keys::Cache;
-use tutti_prover::{Curve, Needs, Prover};
+use tutti_protocol::WORKER_PROCESS_MIB as PROCESS_MIB;
+use tutti_prover::{Curve, Prover};
 
 /// The rest is left to the system, and to the page cache that holds the keys' files.
 const BUDGET_PERCENT: usize = 80;
-/// For the links and their buffers.
-const PROCESS_MIB: usize = 5;
 /// For the pages of the program's file, of which a worker maps about 24 MiB. The workers of one host share them.
 const PROGRAM_MIB: usize = 32;
 /// The part of the slack that grows with the budget. With 28 slices, a prover has passed its count by 0.9%.
 const SLACK_PERCENT: usize = 2;
 /// A small budget holds this many slices before it has any slack, so that its worker can stand in for another.
 const RUNS_BEFORE_SLACK: usize = 2;
+
+/// No worker holds more runs than this, however small they are.
+const RUNS_MAX: usize = 1 << 12;
 
 const UNKNOWN_MEMORY: &str = "cannot tell how much memory this machine has; give it as a flag";
 
@@ -69,9 +71,21 @@ pub(crate) fn budget_bytes(threads: usize, memory_mib: usize) -> usize {
     memory_mib.saturating_sub(PROCESS_MIB + slack_mib).saturating_mul(1 << 20)
 }
 
-/// The least `--memory` in which each of these provers can have a run while the others are idle.
-pub(crate) fn least_mib_together(provers: &[Needs], threads: usize) -> usize {
-    bare_mib(Needs::bytes_min_together(provers, threads))
+/// How many of a circuit's runs a worker holds, and at least one, while the other sets of keys keep so many bytes.
+pub(crate) fn runs_max<C: Curve>(
+    shape: &Shape,
+    footprint: Footprint,
+    threads: usize,
+    memory_mib: usize,
+    others_bytes: usize,
+) -> usize {
+    let bytes = budget_bytes(threads, memory_mib).saturating_sub(others_bytes);
+    let fit =
+        |runs| runs <= RUNS_MAX && *Prover::<C>::memory_bytes_useful(shape, footprint, runs, threads).start() <= bytes;
+    let runs =
+        (0..=RUNS_MAX.ilog2()).rev().fold(0, |runs, bit| if fit(runs | 1 << bit) { runs | 1 << bit } else { runs });
+    let left_mib = memory_mib.saturating_sub(others_bytes.div_ceil(1 << 20));
+    runs.max(runs_before_slack::<C>(shape, footprint, threads, left_mib).unwrap_or(1))
 }
 
 /// How many of a circuit's runs a worker holds even if they take its slack. It is an error if not even one fits.

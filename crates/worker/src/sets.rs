@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tracing::{error, info, warn};
 use tutti_keys::{AssetCache, Hash, INSECURE_WARNING, KeySet, KeyStore};
-use tutti_net::keep_running;
+use tutti_net::{Starts, keep_running};
 use tutti_protocol::{NamedKeys, SliceId, SrsId};
 
 use crate::pools::{new_pool, run_on};
@@ -24,13 +24,18 @@ use crate::{RETRY_PAUSE, Worker, fetcher};
 /// The pause before a set is opened again doubles up to this, since every worker may be asking the key store.
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(16);
 
+/// How often a set looks whether the agenda has closed it. To wake a thousand sets at each of the agenda's changes would cost more.
+const CLOSED_POLL_PERIOD: Duration = Duration::from_millis(250);
+/// A set takes its memory while it is being opened, even if it then leaves.
+static OPENINGS: Starts = Starts::new(2, Duration::from_secs(2));
+
 /// All the folders that have one set. They change as queues with that set come and go, while the set stays open.
 type Folders = Arc<Mutex<KeyStore>>;
 
 /// A set of keys that the worker can prove with.
 pub(crate) struct OpenSet {
     pub named: NamedKeys,
-    pub keys: KeySet,
+    pub keys: Arc<KeySet>,
     pub folders: Folders,
     pub assets: Arc<AssetCache>,
     pub prover: Box<dyn SetProver>,
@@ -63,7 +68,8 @@ pub(crate) async fn follow(worker: Arc<Worker>) -> Infallible {
         let change = worker.shared.until(|agenda| agenda.key_sets().filter(|&sets| sets != in_service).map(Vec::from));
         if let Ok(sets) = tokio::time::timeout(RETRY_PAUSE, change).await {
             tasks.close_all_but(&worker, sets.clone()).await;
-            worker.seniority.lock().follow(&sets);
+            let is_crowded = worker.open_sets.lock().values().any(|set| !set.prover.is_resident());
+            worker.crowding.set(is_crowded);
             for named in &sets {
                 tasks.start(&worker, named);
             }
@@ -135,10 +141,7 @@ async fn keep_open(worker: Arc<Worker>, named: NamedKeys, folders: Folders) {
     loop {
         match open_and_serve(&worker, &named, &folders).await {
             Ok(()) => pause = RETRY_PAUSE,
-            Err(error) => {
-                worker.seniority.lock().set_claim(named.id(), false);
-                report_unable(&worker, &named, format!("{error:#}"));
-            }
+            Err(error) => report_unable(&worker, &named, format!("{error:#}")),
         }
         worker.open_sets.lock().remove(&named.id());
         tokio::time::sleep(pause).await;
@@ -146,18 +149,7 @@ async fn keep_open(worker: Arc<Worker>, named: NamedKeys, folders: Folders) {
     }
 }
 
-/// Closes the sets that have to give way to an earlier one, which was slower to open.
-fn close_juniors(worker: &Worker) {
-    let open = Vec::from_iter(worker.open_sets.lock().values().map(|set| set.named.clone()));
-    for named in open {
-        let checked = worker.seniority.lock().check(named.id());
-        if let Err(error) = checked {
-            report_unable(worker, &named, error.to_string());
-        }
-    }
-}
-
-/// Each open set takes some memory even while it is idle, so the room for runs changes as sets come and go.
+/// Each resident set takes some memory even while it is idle, so the room for runs changes as sets come and go.
 fn recount_runs(worker: &Worker) {
     let counts = Vec::from_iter(worker.open_sets.lock().iter().map(|(&id, set)| (id, set.prover.runs_max(worker))));
     worker.shared.update(|agenda, reports| {
@@ -176,52 +168,63 @@ fn report_unable(worker: &Worker, named: &NamedKeys, reason: String) {
 async fn open_and_serve(worker: &Arc<Worker>, named: &NamedKeys, folders: &Folders) -> Result<()> {
     let store = folders.lock().clone();
     let keys = KeySet::open_with_digest(store, Hash(named.manifest)).await?;
-    // The set's first executors end with these threads, which start them.
-    let pool = new_pool("keys", worker.threads, worker.options.nice)?;
-    let (for_pool, named, folders) = (worker.clone(), named.clone(), folders.clone());
-    let opened = run_on(&pool, move || catch_unwind(AssertUnwindSafe(|| open(&for_pool, named, keys, folders)))).await;
-    let set = Arc::new(opened.map_err(|_| anyhow!("the circuit's code panicked; see the log"))??);
+    if keys.manifest.is_insecure() {
+        warn!(keys = named.name, "{INSECURE_WARNING}");
+    }
+    // A set is open only once the circuit's files are on disk for the keys that are held, since the leader may give the worker any
+    // of those slices. They come first, so that the set takes no memory while its store hangs.
+    let (dir, held) = (worker.cache.set_dir(named), worker.shared.view(|agenda| agenda.held_slices(named.srs)));
+    let open_assets = move || {
+        let mut keys = keys;
+        let assets = AssetCache::open(&dir, &mut keys, &held);
+        fetch_assets(&assets, &held).map(|()| (Arc::new(keys), assets))
+    };
+    let (keys, assets) = run_on(&new_pool("keys", 1, worker.options.nice)?, open_assets).await?;
+    let prover = OPENINGS.turn().await.run(open_prover(worker.clone(), keys.clone())).await?;
+    let set = Arc::new(OpenSet { named: named.clone(), keys, folders: folders.clone(), assets, prover });
     let (id, runs_max) = (set.named.id(), set.prover.runs_max(worker));
     info!(keys = set.named.name, runs_max, "ready to prove");
     worker.open_sets.lock().insert(id, set.clone());
     worker.shared.update(|agenda, reports| agenda.on_opened(id, set.prover.tasks(), runs_max, reports));
-    close_juniors(worker);
-    recount_runs(worker);
 
-    let fetch_assets_of_new_keys = async {
-        let mut covered = Vec::new();
-        loop {
-            let held =
-                worker.shared.until(|agenda| Some(agenda.held_slices(set.named.srs)).filter(|held| *held != covered));
-            let (held, assets) = (held.await, set.assets.clone());
-            match run_on(&pool, move || fetch_assets(&assets, &held).map(|()| held)).await {
-                Ok(held) => covered = held,
-                Err(error) => {
-                    error!(keys = set.named.name, "{error}");
-                    tokio::time::sleep(RETRY_PAUSE).await;
-                }
-            }
+    let until_closed = async {
+        while worker.shared.view(|agenda| agenda.is_open(id)) {
+            tokio::time::sleep(CLOSED_POLL_PERIOD).await;
         }
     };
+    recount_runs(worker);
     tokio::select! {
-        () = worker.shared.until(|agenda| (!agenda.is_open(id)).then_some(())) => Ok(()),
-        never = fetch_assets_of_new_keys => never,
+        () = until_closed => Ok(()),
+        Err(error) = fetch_assets_of_new_keys(worker, &set), if !set.keys.recipe.assets.hashes().is_empty() => Err(error),
     }
 }
 
-/// A set is open only once the circuit's files are on disk for the keys that are held, since the leader may give the
-/// worker any of those slices.
-fn open(worker: &Worker, named: NamedKeys, mut keys: KeySet, folders: Folders) -> Result<OpenSet> {
-    if keys.manifest.is_insecure() {
-        warn!(keys = named.name, "{INSECURE_WARNING}");
+async fn open_prover(worker: Arc<Worker>, keys: Arc<KeySet>) -> Result<Box<dyn SetProver>> {
+    let pool = Arc::new(new_pool("keys", worker.threads, worker.options.nice)?);
+    let for_executors = pool.clone();
+    let open = move || {
+        let opened = catch_unwind(AssertUnwindSafe(|| prover::open(&worker, keys, for_executors)));
+        tutti_kernels::release_free_heap();
+        opened
+    };
+    run_on(&pool, open).await.map_err(|_| anyhow!("the circuit's code panicked; see the log"))?
+}
+
+async fn fetch_assets_of_new_keys(worker: &Worker, set: &OpenSet) -> Result<Infallible> {
+    let mut covered = Vec::new();
+    loop {
+        let held =
+            worker.shared.until(|agenda| Some(agenda.held_slices(set.named.srs)).filter(|held| *held != covered));
+        let (held, assets) = (held.await, set.assets.clone());
+        let fetch = move || fetch_assets(&assets, &held).map(|()| held);
+        match run_on(&new_pool("keys", 1, worker.options.nice)?, fetch).await {
+            Ok(held) => covered = held,
+            Err(error) => {
+                error!(keys = set.named.name, "{error}");
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+        }
     }
-    let held = worker.shared.update(|agenda, _| agenda.held_slices(named.srs));
-    let assets = AssetCache::open(&worker.cache.set_dir(&named), &mut keys, &held);
-    // This comes first, so that the set takes no memory while its store hangs.
-    fetch_assets(&assets, &held)?;
-    let prover = prover::open(worker, named.id(), &keys)?;
-    tutti_kernels::release_free_heap();
-    Ok(OpenSet { named, keys, folders, assets, prover })
 }
 
 fn fetch_assets(assets: &AssetCache, slices: &[SliceId]) -> Result<(), tutti_keys::Error> {

@@ -104,7 +104,8 @@ async fn a_standby_that_is_building_its_cache_says_everywhere_that_it_refuses_up
         let text = cluster.request(&standby, "GET", path).send().await.ok()?.error_for_status().ok()?.text().await;
         serde_json::from_str::<Value>(&text.ok()?).ok()
     };
-    let is_building = |it: Value| it["problems"].to_string().contains("to the leader: this coordinator is still building");
+    let is_building =
+        |it: Value| it["problems"].to_string().contains("to the leader: this coordinator is still building");
     eventually("it says why it refuses", async || read("/v1/status").await.is_some_and(is_building)).await;
     for (path, fields) in [
         ("/v1/status", &["/admitting", "/ready", "/queues/0/admitting"][..]),
