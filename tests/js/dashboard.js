@@ -22,7 +22,7 @@ const count = (selector) => page.locator(selector).count();
 const get = async (route) => (await fetch(`${url}/v1/${route}`, { headers: { Authorization: `Bearer ${token}` } })).json();
 const answer = (route, json) => page.route(`**/v1/${route}`, (request) => request.fulfill({ json }));
 
-await { troubles, failover, newKeys, sizes, queues, filling }[scenario]();
+await { troubles, failover, newKeys, sizes, queues, manyQueues, filling }[scenario]();
 assert.deepEqual(errors, []);
 await browser.close();
 
@@ -167,6 +167,19 @@ async function queues() {
   await shows("#queue-rows tr.chosen", "inkwell");
   await shows("#timeline-title", "Batch 1,");
   assert.doesNotMatch(await page.locator("body").innerText(), /default/);
+}
+
+/** There are 64 queues, and `argument` is the newest. */
+async function manyQueues() {
+  await page.goto(`${url}/#token=${token}`);
+  await shows("#queue-note", "16 of 64 are shown");
+  assert.equal(await count("#queue-rows tr"), 16);
+  await page.getByLabel("Find a queue").fill(argument);
+  await page.getByRole("button", { name: argument }).click();
+  await shows("#circuit", `${argument} · random`);
+  await page.getByLabel("Find a queue").fill("");
+  await shows("#queue-note", "16 of 64 are shown");
+  await shows("#queue-rows tr.chosen", argument);
 }
 
 /** The file `batch` is one that is split before its seal. `argument` is a token that may submit it. */

@@ -24,8 +24,8 @@ let coordinators = [];
 
 async function poll() {
   if (!document.hidden && $("login").hidden) await refresh().catch(showTrouble);
-  // A snapshot costs the leader time in step with its workers, so a large cluster is asked less often.
-  setTimeout(poll, 200 + (seen.cluster?.workers.length ?? 0));
+  // A snapshot costs the leader time in step with its workers and queues, so a large cluster is asked less often.
+  setTimeout(poll, 200 + Math.max(seen.cluster?.workers.length ?? 0, seen.cluster?.queues.length ?? 0));
 }
 
 async function refresh() {
@@ -101,6 +101,7 @@ $("login").onsubmit = (event) => {
   moveBack();
   event.target.hidden = true;
 };
+$("queue-search").oninput = () => showQueues(seen, pickQueue);
 $("search").oninput = () => showWorkers(seen);
 addEventListener("pointermove", followPointer);
 poll();

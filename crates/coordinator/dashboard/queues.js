@@ -5,12 +5,13 @@ import { count, duration } from "./words.js";
 
 /** The style sheet has this many colours for queues. */
 const COLOURS = 8;
+const ROWS_MAX = 16;
 const HISTORY_MS = 120_000;
 /** A longer gap between two answers is left empty, since nobody knows what happened in it. */
 const GAP_MS_MAX = 5000;
 const MARGIN = { left: 34, top: 8, bottom: 20 };
 
-/** What this page has seen: times, each with a map from a queue's name to its busy workers. */
+/** What this page has seen: times, each with a map from a busy queue's name to its busy workers. */
 let history = [];
 
 /** A fleet that has only the queue `default` does not speak of queues. */
@@ -23,17 +24,30 @@ export const colourOf = (queues, name) => `q${queues.findIndex((queue) => queue.
 export function showQueues({ cluster: { queues, workers }, queue: shown }, pick) {
   const now = Date.now();
   history = history.filter(({ at }) => at > now - HISTORY_MS);
-  history.push({ at: now, busy: new Map(queues.map(({ name, workers_busy }) => [name, workers_busy])) });
+  history.push({ at: now, busy: new Map(queues.filter((it) => it.workers_busy).map((it) => [it.name, it.workers_busy])) });
   $("queues").hidden = !areNamed(queues);
   if ($("queues").hidden) return;
 
   const coreSeconds = queues.reduce((sum, queue) => sum + queue.core_seconds, 0);
+  const rows = pickRows(queues, shown);
+  $("queue-search").hidden = queues.length <= ROWS_MAX;
+  const some = rows.length < queues.length ? `${count(rows.length)} of ${count(queues.length)} are shown. ` : "";
+  $("queue-note").textContent = `${some}Pick one to see its batches below.`;
   // A row's figures change all the time. The row and its button stay, so that a click or the focus is not lost.
   const table = $("queue-rows");
-  const isSame = table.rows.length === queues.length && queues.every(({ name }, k) => table.rows[k].dataset.name === name);
-  if (!isSame) table.replaceChildren(...queues.map(({ name }) => emptyRow(name, colourOf(queues, name), pick)));
-  queues.forEach((queue, k) => fill(table.rows[k], figures(queue, coreSeconds), queue.name === shown));
+  const isSame = table.rows.length === rows.length && rows.every(({ name }, k) => table.rows[k].dataset.name === name);
+  if (!isSame) table.replaceChildren(...rows.map(({ name }) => emptyRow(name, colourOf(queues, name), pick)));
+  rows.forEach((queue, k) => fill(table.rows[k], figures(queue, coreSeconds), queue.name === shown));
   draw(queues, Math.max(1, workers.length), now);
+}
+
+/** Of many queues that match the search: the chosen one, the late, those that refuse, and those that have worked most. */
+function pickRows(queues, shown) {
+  if (queues.length <= ROWS_MAX) return queues;
+  const found = queues.filter(({ name }) => name.includes($("queue-search").value.trim().toLowerCase()));
+  const urgency = ({ name, late, admitting }) => 4 * (name === shown) + 2 * late + !admitting;
+  const first = new Set(found.toSorted((a, b) => urgency(b) - urgency(a) || b.core_seconds - a.core_seconds).slice(0, ROWS_MAX));
+  return found.filter((queue) => first.has(queue));
 }
 
 function emptyRow(name, colour, pick) {
@@ -90,7 +104,8 @@ function draw(queues, fleet, now) {
   pen.fillText("now", width - pen.measureText("now").width, height - 3);
 
   const below = history.map(() => 0);
-  for (const { name } of queues) {
+  const wereBusy = new Set(history.flatMap(({ busy }) => [...busy.keys()]));
+  for (const { name } of queues.filter(({ name }) => wereBusy.has(name))) {
     ink(colourOf(queues, name));
     history.forEach(({ at, busy }, k) => {
       const [since, bottom] = [history[k - 1]?.at ?? at, below[k]];

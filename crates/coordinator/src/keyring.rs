@@ -14,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tracing::{error, warn};
 use tutti_circuit::Unavailable;
 use tutti_keys::{Catalog, FIRST_KEYS, Hash, INSECURE_WARNING, KeySet, KeyStore, Manifest, SliceFiles, is_test_key};
+use tutti_net::Starts;
 use tutti_protocol::KeySetId;
 use tutti_records::{Digest, KeySetRecord, QueueRecord, State, checksum};
 
@@ -26,6 +27,8 @@ use crate::splitters::Splitters;
 const REQUEST_WAIT_MAX: Duration = Duration::from_secs(20);
 /// How long a refusal waits for the key store, which can only improve that refusal's words.
 const DIAGNOSIS_WAIT_MAX: Duration = Duration::from_secs(1);
+/// A set's circuit is in memory only while that set is being opened.
+static OPENINGS: Starts = Starts::new(4, Duration::from_millis(250));
 
 pub(crate) struct Keyring {
     /// The keys at the top of the store, which the queue `default` starts with. The ledger is tied to them for ever.
@@ -252,7 +255,8 @@ impl Keyring {
     /// A failure is logged, unless it is the same as the last one.
     async fn attempt(self: Arc<Self>, name: String, manifest: Digest, last: Option<Unopened>) -> Opened {
         let own_name = name.clone();
-        let read = tokio::task::spawn_blocking(move || Handle::current().block_on(self.read(own_name, manifest)));
+        let read = move || Handle::current().block_on(self.read(own_name, manifest));
+        let read = OPENINGS.turn().await.run(async { tokio::task::spawn_blocking(read).await });
         read.await.unwrap_or_else(|panic| Err(panic.into())).map_err(|error| {
             let may_pass = error.is::<Unavailable>()
                 || matches!(error.downcast_ref(), Some(tutti_keys::Error::Unreachable { .. }));

@@ -243,6 +243,7 @@ async fn write_to(
     let create = async |name: &str, bytes: Bytes| {
         // A name has its chunk's hash. The seal comes after the listing, and its write makes each name in its folder durable.
         let list = async || store.list(&layout::upload_folder(id)).await.unwrap_or_default();
+        let _place = window.place_if_small(bytes.len()).await;
         if id.epoch < tenure.epoch && held.get_or_init(list).await.iter().any(|held| held == name) {
             return Ok(false);
         }

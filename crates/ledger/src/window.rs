@@ -2,6 +2,9 @@
 //!
 //! Chunks that share a narrow link all end late, and each write has only so long. So the window narrows with each slow write,
 //! and widens with each quick one. Nothing smaller waits for it, so no flood of chunks holds up an entry or a small body.
+//!
+//! The smaller objects of bodies have a bound of their own. A copy takes only so many calls at once, and a crowd of seals would
+//! otherwise put hundreds ahead of the next heartbeat or entry.
 
 use std::time::Duration;
 
@@ -9,10 +12,13 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
+use crate::body::CHUNK_BYTES;
 use crate::waiting::PATIENCE;
 
 const CHUNKS_FIRST: usize = 4;
 const CHUNKS_MAX: usize = 32;
+/// Half of a remote copy's places for small calls, and three quarters of a folder's threads.
+const SMALL_OBJECTS_MAX: usize = 48;
 const QUICK: Duration = PATIENCE.checked_div(5).unwrap();
 const SLOW: Duration = PATIENCE.checked_div(2).unwrap();
 
@@ -20,11 +26,16 @@ pub struct Window {
     turns: Semaphore,
     /// The permits of `turns`, with those that are taken.
     chunks: Mutex<usize>,
+    small_objects: Semaphore,
 }
 
 impl Default for Window {
     fn default() -> Self {
-        Window { turns: Semaphore::new(CHUNKS_FIRST), chunks: CHUNKS_FIRST.into() }
+        Window {
+            turns: Semaphore::new(CHUNKS_FIRST),
+            chunks: CHUNKS_FIRST.into(),
+            small_objects: Semaphore::new(SMALL_OBJECTS_MAX),
+        }
     }
 }
 
@@ -32,6 +43,11 @@ impl Window {
     /// Turns are given in the order in which they are asked for.
     pub async fn turn(&self) -> SemaphorePermit<'_> {
         self.turns.acquire().await.expect("it is never closed")
+    }
+
+    /// Waits for a place for an object that is smaller than a whole chunk. Any other needs none.
+    pub async fn place_if_small(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
+        if bytes < CHUNK_BYTES { self.small_objects.acquire().await.ok() } else { None }
     }
 
     pub async fn write<T, E>(

@@ -98,6 +98,30 @@ async fn a_flood_of_chunks_gets_only_its_turn() {
     assert!(small < 4 * time_for_mib && of_one_chunk < 60 * time_for_mib, "{small:?} {of_one_chunk:?}");
 }
 
+/// A folder makes 64 calls at once. Any more would be ahead of the next entry, and of the probes by which a leader is judged.
+#[tokio::test(start_paused = true)]
+async fn a_crowd_of_seals_leaves_each_copy_room_for_other_calls() {
+    let (rig, term) = Rig::led(3).await;
+    let begun = Vec::from_iter(rig.disks().map(|disk| {
+        let begun = Arc::new(AtomicUsize::new(0));
+        let count = begun.clone();
+        disk.spoil(move |kind, name| {
+            let is_body = kind == Kind::Write && name.contains("bodies/");
+            is_body.then(|| count.fetch_add(1, SeqCst)).map(|_| Spoil::Slow(Duration::from_millis(50)))
+        });
+        begun
+    }));
+    let keys = Vec::from_iter((0..200).map(|key| key.to_string()));
+    let at_once = async {
+        sleep(Duration::from_millis(40)).await;
+        Vec::from_iter(begun.iter().map(|count| count.load(SeqCst)))
+    };
+    let (began, crowd) = (Instant::now(), join_all(keys.iter().map(|key| save(&term, key))));
+    let (saves, at_once) = tokio::join!(crowd, at_once);
+    assert!(saves.iter().all(Result::is_ok) && began.elapsed() < Duration::from_secs(1), "{saves:?}");
+    assert!(at_once.iter().all(|count| (1..64).contains(count)), "{at_once:?}");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_body_that_is_too_large_for_the_archive_stops_no_other_and_leaves_nothing() {
     let (archive, ledger, term) = lead_behind(Duration::from_millis(50)).await;

@@ -35,6 +35,7 @@ const READY_POLL_PERIOD: Duration = Duration::from_millis(250);
 const UNREACHABLE: &str = "cannot get the status";
 /// The most nodes that are named on one line. The JSON has them all.
 const NAMES_SHOWN_MAX: usize = 12;
+const QUEUES_SHOWN_MAX: usize = 20;
 
 impl Options {
     pub async fn run(self) -> Result<ExitCode> {
@@ -130,7 +131,7 @@ fn print(status: &Status, zones: &Groups, kernels: &Groups, releases: &BTreeMap<
     }
     if status.queues.len() > 1 || status.queue != DEFAULT_QUEUE {
         println!("\nThe lines above are for the queue `{}`.", status.queue);
-        super::queue::print_table(&status.queues);
+        print_queues(status);
     }
     println!();
     status.notices.iter().for_each(|notice| println!("Note: {notice}."));
@@ -140,6 +141,23 @@ fn print(status: &Status, zones: &Groups, kernels: &Groups, releases: &BTreeMap<
     status.problems.iter().for_each(|problem| println!("! {problem}"));
     if let Some(keys) = status.keys {
         println!("{keys}.");
+    }
+}
+
+/// Of many queues: the one that the status is for, and then those that need attention or are busy, the oldest first.
+fn print_queues(Status { queue: own, queues, .. }: &Status) {
+    let mut shown = Vec::from_iter(queues.iter().enumerate());
+    shown.sort_by_key(|(_, it)| (it.name != *own, !it.late, it.admitting, it.problems.is_empty(), it.backlog == 0));
+    shown.truncate(QUEUES_SHOWN_MAX);
+    shown.sort_by_key(|&(place, _)| place);
+    super::queue::print_table(&Vec::from_iter(shown.into_iter().map(|(_, queue)| queue.clone())));
+    if queues.len() > QUEUES_SHOWN_MAX {
+        let [late, refusing] =
+            [queues.iter().filter(|it| it.late).count(), queues.iter().filter(|it| !it.admitting).count()];
+        let (all, more) = (queues.len(), queues.len() - QUEUES_SHOWN_MAX);
+        println!(
+            "… and {more} more, in `tutti queue list`. Of all {all}, {late} are late and {refusing} refuse batches."
+        );
     }
 }
 

@@ -123,7 +123,7 @@ async fn count(cluster: &Cluster, state: WorkerState) -> usize {
 }
 
 /// Runs one scenario of tests/js/dashboard.js on the first coordinator.
-async fn browse(cluster: &Cluster, scenario: &str, argument: &str) {
+pub async fn browse(cluster: &Cluster, scenario: &str, argument: &str) {
     let token = succeeds(&mut cluster.tutti("credentials add-token viewer --role read --all-queues"));
     for url in cluster.description["urls"].as_array().unwrap() {
         let viewer = Client::new(vec![url.as_str().unwrap().parse().unwrap()], &token, None).unwrap();

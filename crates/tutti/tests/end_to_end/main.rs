@@ -45,6 +45,7 @@ mod lifecycle;
 mod load;
 mod long_log;
 mod lost_disks;
+mod many_queues;
 mod marks;
 mod members;
 mod mirrors;

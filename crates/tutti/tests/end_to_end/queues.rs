@@ -327,7 +327,7 @@ fn advised_mib(log: &str, keys: &str, words: &str) -> Option<u32> {
 }
 
 #[tokio::test]
-async fn a_worker_with_memory_for_one_queue_serves_the_first_whichever_keys_it_opens_sooner() {
+async fn a_worker_with_memory_for_one_queue_serves_both_whichever_keys_it_opens_sooner() {
     let mut cluster = Cluster::start("--circuit random --rows-log2 15 --slices 1 --workers 1").await;
     Queue::add(&cluster, "side", "--circuit random --curve bn254 --rows-log2 15 --slices 2", "--background --force");
     let for_either = memory_for_either(&mut cluster, ["first", "side"], "--threads=1").await;
@@ -341,13 +341,13 @@ async fn a_worker_with_memory_for_one_queue_serves_the_first_whichever_keys_it_o
     let says = |words: &str| cluster.log("worker-0")[logged..].contains(words);
     eventually("the later queue's keys are open", async || says("ready to prove keys=\"side\"")).await;
     std::fs::rename(hidden, manifest).unwrap();
-    eventually("one set has to give way", async || says("together with the other sets")).await;
-    assert!(says("ready to prove keys=\"first\""), "the first queue's keys were refused");
     cluster.prove(1).await;
+    Queue::named(&cluster, "side").prove(1).await;
+    assert_eq!(cluster.children("worker-0").len(), 1, "one set has had to give way");
 }
 
 #[tokio::test]
-async fn two_sets_of_keys_fit_only_with_their_idle_executors() {
+async fn two_sets_of_keys_that_fit_only_without_their_idle_executors_take_turns() {
     const THREADS: u32 = 8;
     let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     Queue::add(&cluster, "side", "--circuit random --curve bn254 --rows-log2 8 --slices 2", "--background");
@@ -360,8 +360,11 @@ async fn two_sets_of_keys_fit_only_with_their_idle_executors() {
     cluster.restart("worker-0", &[threads, format!("--memory={}", for_either + THREADS / 2)]);
     let log = || cluster.log("worker-0").split_off(logged);
     eventually("the first set is open", async || log().contains("ready to prove keys=\"first\"")).await;
-    eventually("the other is refused", async || advised_mib(&log(), "side", "these need --memory ").is_some()).await;
+    Queue::named(&cluster, "side").prove(1).await;
     cluster.prove(1).await;
+    Queue::named(&cluster, "side").prove(2).await;
+    // Each of the two sets would otherwise have an executor for each thread.
+    assert!(cluster.children("worker-0").len() < 2 * THREADS as usize);
 }
 
 #[tokio::test]
@@ -375,10 +378,7 @@ async fn a_set_of_keys_that_a_worker_cannot_open_keeps_no_memory_from_the_next()
     Queue::add(&cluster, "side", circuit, "--background --force");
     let for_either = memory_for_either(&mut cluster, ["first", "side"], "--threads=1").await;
     cluster.end("worker-0", Signal::KILL).await;
-    let logged = cluster.log("worker-0").len();
     cluster.restart("worker-0", &[format!("--memory={for_either}")]);
-    let says = |words: &str| cluster.log("worker-0")[logged..].contains(words);
-    eventually("the later set has no room", async || says("together with the other sets")).await;
     succeeds(&mut cluster.tutti("submit waiting --wait"));
 
     let [objects, hidden] = ["keys/objects", "hidden"].map(|name| cluster.dir().join(name));
