@@ -102,7 +102,7 @@ async fn a_flood_of_chunks_gets_only_its_turn() {
 #[tokio::test(start_paused = true)]
 async fn a_crowd_of_seals_leaves_each_copy_room_for_other_calls() {
     let (rig, term) = Rig::led(3).await;
-    let begun = Vec::from_iter(rig.disks().map(|disk| {
+    let begun = Vec::from_iter(rig.mirrors().map(|disk| {
         let begun = Arc::new(AtomicUsize::new(0));
         let count = begun.clone();
         disk.spoil(move |kind, name| {
