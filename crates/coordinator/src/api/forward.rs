@@ -128,7 +128,7 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
             let tried = route(node)?;
             match tried.clone() {
                 Some(Route::Here(leader)) if leader.is_leading_in(&check().await?) => {
-                    leader.catch_up(); // The scheduler must know all that any coordinator has shown.
+                    leader.catch_up().await; // The scheduler must know all that any coordinator has shown.
                     head.extensions.insert(leader.clone());
                     let response = next.clone().run(Request::from_parts(head.clone(), Body::empty())).await;
                     // The ledger has confirmed a change that succeeded. A term that has ended forgets its workers and batches.

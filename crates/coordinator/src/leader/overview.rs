@@ -62,7 +62,7 @@ impl<'a> Copies<'a> {
     }
 
     fn queue(&mut self, name: &QueueName) -> Option<Arc<QueueOverview>> {
-        let make = || QueueOverview::new(&self.survey, self.survey.queues().into_iter().find(|it| it.name == **name)?);
+        let make = || QueueOverview::new(&self.survey, self.survey.queue_view(name)?);
         self.queues.entry(name.clone()).or_insert_with(make).clone()
     }
 }

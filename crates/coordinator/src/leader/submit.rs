@@ -90,11 +90,11 @@ impl Leader {
             let saved = Attempt { leader: &leader, upload: &upload, job, sets: &sets, key_set, afresh }.run().await;
             // A batch that is in doubt may have been saved after all, and the next term would then prove it.
             if !matches!(saved, Ok(Accepted::New(_)) | Err(NotSaved::InDoubt | NotSaved::Deposed)) {
-                leader.handle(Event::Withdrawn { job });
+                leader.handle_in_turn(Event::Withdrawn { job }).await;
             }
             if matches!(saved, Err(NotSaved::KeysChanged)) {
-                leader.catch_up();
-                leader.check_queue(&upload.queue)?;
+                leader.catch_up().await;
+                leader.check_queue(&mut leader.lock(), &upload.queue)?;
             }
             saved
         });
@@ -110,7 +110,7 @@ impl Attempt<'_> {
             self.suggest_handover();
         }
         let keys = keys.map_err(|error| NotSaved::Refused(error.into()))?;
-        self.open(&keys)?;
+        self.open(&keys).await?;
         let seed = Seed::random();
         let (seal, batch, saving_body) = tokio::select! {
             split = self.split_as_it_comes(&keys, seed) => split?,
@@ -149,8 +149,9 @@ impl Attempt<'_> {
         if let Accepted::New(id) = accepted {
             info!(queue = %upload.queue, batch = id, job = job.0, bytes, "saved");
             leader.context.metrics.accepted(&upload.queue);
-            leader.lock().jobs.entry(job).and_modify(|job| job.intake.save_ms = Some(ms(saving.elapsed())));
-            leader.catch_up();
+            let save_ms = Some(ms(saving.elapsed()));
+            leader.lock_in_turn().await.jobs.entry(job).and_modify(|job| job.intake.save_ms = save_ms);
+            leader.catch_up().await;
         }
         Ok(accepted)
     }
@@ -168,9 +169,9 @@ impl Attempt<'_> {
     }
 
     /// Tells the scheduler of the upload, if the queue would still try one against these keys, in this order.
-    fn open(&self, keys: &OpenKeys) -> Result<(), NotSaved> {
+    async fn open(&self, keys: &OpenKeys) -> Result<(), NotSaved> {
         let Attempt { leader, upload, job, sets, key_set, .. } = *self;
-        let mut state = leader.lock();
+        let mut state = leader.lock_in_turn().await;
         if state.is_over {
             return Err(NotSaved::Deposed);
         }
@@ -199,7 +200,7 @@ impl Attempt<'_> {
         let (mut splitting, split_already) = match self.head_start(partial.as_ref(), keys).await {
             Some(HeadStart { chunks, inputs, splitting, .. }) => {
                 info!(queue = %upload.queue, job = job.0, chunks = chunks.len(), "going on with a standby's split");
-                leader.handle(Event::Inputs { job, inputs });
+                leader.handle_in_turn(Event::Inputs { job, inputs }).await;
                 (keys.splitters.resume(splitting), chunks)
             }
             None => (self.judge(keys, keys.splitters.begin(afresh).await).await?, Vec::new()),
@@ -224,7 +225,7 @@ impl Attempt<'_> {
             }
             let inputs = self.judge(keys, splitting.advance(piece).await).await?;
             if !inputs.is_empty() {
-                leader.handle(Event::Inputs { job, inputs });
+                leader.handle_in_turn(Event::Inputs { job, inputs }).await;
             }
         }
     }
@@ -279,12 +280,14 @@ impl Attempt<'_> {
         let Attempt { leader, upload, job, .. } = *self;
         let answered = async {
             let (answer, answered) = oneshot::channel();
-            leader.lock().jobs.entry(job).and_modify(|job| {
+            leader.lock_in_turn().await.jobs.entry(job).and_modify(|job| {
                 job.loaded = Some(loaded.clone());
                 job.intake = intake;
                 job.seal = Some(answer);
             });
-            leader.handle(Event::Sealed { job, named_id: upload.terms.id, inputs: loaded.batch.inputs.clone() });
+            leader
+                .handle_in_turn(Event::Sealed { job, named_id: upload.terms.id, inputs: loaded.batch.inputs.clone() })
+                .await;
             // A job that is forgotten takes the sender with it.
             answered.await.unwrap_or(Err(Refusal::Outdated))
         };
