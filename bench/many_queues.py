@@ -17,11 +17,12 @@ import tempfile
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
 UP = "up --dir . --circuit random --curve bn254 --slices 4 --rows-log2 8 --workers 4 --threads 1 --coordinators 3"
-SAMPLES = 20
+SAMPLES = 15
 
 
 class Cluster:
@@ -89,7 +90,7 @@ async def time_saves(cluster: Cluster, label: str) -> None:
 
 async def time_reads(cluster: Cluster) -> None:
     for path in ("/v1/batches/1", "/v1/batches/999999", "/v1/status?alone=true", "/v1/status", "/metrics"):
-        read_ms = await median_ms(lambda line=f"GET {path}": cluster.call(cluster.leader, line), 0.11)  # type: ignore[misc]
+        read_ms = await median_ms(partial(cluster.call, cluster.leader, f"GET {path}"))
         print(f"  {path} {read_ms} ms", end="")
     print()
 
@@ -97,7 +98,9 @@ async def time_reads(cluster: Cluster) -> None:
 async def time_burst(cluster: Cluster, count: int, is_spread: bool) -> None:
     await cluster.drain()
     epoch, began = (await cluster.status())["epoch"], time.monotonic()
-    uploads = (cluster.submit(k % 3 if is_spread else cluster.leader, it) for k, it in enumerate(cluster.queues[-count:]))
+    uploads = (
+        cluster.submit(k % 3 if is_spread else cluster.leader, it) for k, it in enumerate(cluster.queues[-count:])
+    )
     answers = Counter(await asyncio.gather(*uploads))
     saved_s = time.monotonic() - began
     await cluster.drain()
@@ -116,13 +119,14 @@ async def measure(cluster: Cluster, options: argparse.Namespace, follow: list[st
             await time_burst(cluster, options.seals, is_spread)
     idle = cluster.queues[1:]
     commands = [[*follow, "--queue", idle[k % len(idle)]] for k in range(options.followers)]
-    followers = [subprocess.Popen(command, stdout=subprocess.DEVNULL) for command in commands]
+    followers = [await asyncio.create_subprocess_exec(*command, stdout=subprocess.DEVNULL) for command in commands]
     try:
         await asyncio.sleep(5)
-        await time_saves(cluster, f"{sum(it.poll() is None for it in followers)} idle followers")
+        await time_saves(cluster, f"{sum(it.returncode is None for it in followers)} idle followers")
     finally:
-        for follower in followers:
+        for follower in (it for it in followers if it.returncode is None):
             follower.kill()
+        await asyncio.gather(*(it.wait() for it in followers))
 
 
 def main() -> None:
@@ -135,13 +139,21 @@ def main() -> None:
     options, flags = parser.parse_known_args()
     tutti = str(options.tutti.resolve())
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
-    with tempfile.TemporaryDirectory() as folder, subprocess.Popen([tutti, *UP.split(), *flags], cwd=folder, stderr=subprocess.DEVNULL) as up:
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        subprocess.Popen([tutti, *UP.split(), *flags], cwd=folder, stderr=subprocess.DEVNULL) as up,
+    ):
         try:
             while not Path(folder, "cluster.json").exists():
                 if up.poll() is not None:
                     sys.exit("`tutti up` has failed")
                 time.sleep(0.1)
-            subprocess.run([tutti, "generate", "--dir", ".", "--seed", "1", "--out", "batch"], cwd=folder, check=True, capture_output=True)
+            subprocess.run(
+                [tutti, "generate", "--dir", ".", "--seed", "1", "--out", "batch"],
+                cwd=folder,
+                check=True,
+                capture_output=True,
+            )
             asyncio.run(measure(Cluster(Path(folder)), options, [tutti, "outcomes", "--follow", "--dir", folder]))
         finally:
             up.terminate()
