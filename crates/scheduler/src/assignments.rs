@@ -3,10 +3,11 @@
 //! The scheduler changes the table freely while it handles an event, and only then are the workers told of the runs
 //! that changed. So tasks that are given to a worker and taken away again in one event cost no message.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
 
 use indexmap::IndexMap;
-use rustc_hash::FxBuildHasher;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use tutti_protocol::{JobId, RunId, SliceId, TaskId, TaskSet};
 
 use crate::Cause;
@@ -57,22 +58,71 @@ impl Run {
 
 /// One worker's runs of one batch, in the order in which it serves them.
 #[derive(Debug)]
-struct Share {
-    job: JobId,
+pub(crate) struct Share {
+    pub job: JobId,
+    /// The batch's place among all, the most urgent first.
+    pub place: u32,
     runs: IndexMap<SliceId, Run, FxBuildHasher>,
+    /// The cost of all that is wanted of the runs, until one of them changes.
+    cost: Cell<Option<f32>>,
+}
+
+impl Share {
+    pub fn runs(&self) -> impl ExactSizeIterator<Item = &Run> + Clone {
+        self.runs.values()
+    }
+
+    pub fn run(&self, slice: SliceId) -> Option<&Run> {
+        self.runs.get(&slice)
+    }
+
+    pub fn is_wanted(&self) -> bool {
+        self.runs().any(|run| !run.wanted.is_empty())
+    }
+
+    /// The sum of the runs' costs. Every plan of a less urgent batch asks for it.
+    pub fn cost(&self, of_run: impl Fn(&Run) -> f32) -> f32 {
+        let cost = self.cost.get().unwrap_or_else(|| self.runs().map(of_run).sum());
+        self.cost.set(Some(cost));
+        cost
+    }
+
+    fn runs_mut(&mut self) -> &mut IndexMap<SliceId, Run, FxBuildHasher> {
+        self.cost.set(None);
+        &mut self.runs
+    }
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Assignments {
-    /// By worker.
+    /// By worker, the most urgent first.
     shares: Vec<Vec<Share>>,
+    /// By batch: its place among all, and the workers that have a share of it.
+    batches: FxHashMap<JobId, (u32, BTreeSet<WorkerId>)>,
+    /// The workers that have been given a share since they were last told of their batches.
+    with_new_batches: Vec<WorkerId>,
     /// The workers that have a changed run.
     changed: BTreeSet<WorkerId>,
 }
 
 impl Assignments {
     pub fn of(&self, worker: WorkerId) -> impl Iterator<Item = &Run> {
-        self.shares.get(worker.index()).into_iter().flatten().flat_map(|share| share.runs.values())
+        self.shares(worker).flat_map(Share::runs)
+    }
+
+    /// A worker's shares, the most urgent first.
+    pub fn shares(&self, worker: WorkerId) -> impl Iterator<Item = &Share> + Clone {
+        self.shares.get(worker.index()).into_iter().flatten()
+    }
+
+    /// The workers that have, or have had, runs of a batch, in order.
+    pub fn workers_of(&self, job: JobId) -> impl Iterator<Item = WorkerId> {
+        self.batches.get(&job).into_iter().flat_map(|(_, workers)| workers.iter().copied())
+    }
+
+    /// A batch's place among all, the most urgent first.
+    pub fn place_of(&self, job: JobId) -> u32 {
+        self.batches.get(&job).map_or(u32::MAX, |&(place, _)| place)
     }
 
     /// A worker's runs of one batch, in the order in which it serves them.
@@ -103,7 +153,7 @@ impl Assignments {
     /// Asks a worker for a slice's replies, in place of its run of the same slice of an `earlier` upload.
     pub fn resume(&mut self, worker: WorkerId, id: RunId, tasks: TaskSet, earlier: JobId) {
         // Nothing is wanted of an earlier upload, so the order of its runs means nothing.
-        share_mut(&mut self.shares, worker, earlier).map(|share| share.runs.swap_remove(&id.slice));
+        share_mut(&mut self.shares, worker, earlier).map(|share| share.runs_mut().swap_remove(&id.slice));
         self.give(worker, id, tasks, None);
         self.find_or_add(worker, id, None).resumes = Some(earlier);
     }
@@ -115,6 +165,11 @@ impl Assignments {
             run.is_changed = true;
             self.changed.insert(worker);
         }
+    }
+
+    /// No longer asks any worker for these replies.
+    pub fn take_from_all(&mut self, id: RunId, tasks: TaskSet) {
+        Vec::from_iter(self.workers_of(id.job)).into_iter().for_each(|worker| self.take(worker, id, tasks));
     }
 
     /// Has a worker send a reply again by itself, since the leader could not use the sum that it was in: now if the reply is
@@ -139,7 +194,8 @@ impl Assignments {
 
     /// As [`Assignments::take_all`], for a worker that has dialled since the batch ended.
     pub fn take_old_orders(&mut self, worker: WorkerId, job: JobId) {
-        for run in share_mut(&mut self.shares, worker, job).into_iter().flat_map(|share| share.runs.values_mut()) {
+        for run in share_mut(&mut self.shares, worker, job).into_iter().flat_map(|share| share.runs_mut().values_mut())
+        {
             run.is_changed = true;
             self.changed.insert(worker);
         }
@@ -155,7 +211,8 @@ impl Assignments {
 
     /// Sends a worker the inputs of its runs of a batch again: now if a run is wanted, or else with its next order.
     pub fn resend_inputs(&mut self, worker: WorkerId, job: JobId) {
-        for run in share_mut(&mut self.shares, worker, job).into_iter().flat_map(|share| share.runs.values_mut()) {
+        for run in share_mut(&mut self.shares, worker, job).into_iter().flat_map(|share| share.runs_mut().values_mut())
+        {
             run.may_lack_input = true;
             run.is_changed |= !run.wanted.is_empty();
             self.changed.insert(worker);
@@ -164,8 +221,10 @@ impl Assignments {
 
     /// Applies `change` to each run of a batch. Where `change` returns true, the run's worker is sent a new order.
     pub fn update_job(&mut self, job: JobId, mut change: impl FnMut(&mut Run) -> bool) {
-        for (worker, shares) in (0..).map(WorkerId).zip(&mut self.shares) {
-            for run in shares.iter_mut().filter(|share| share.job == job).flat_map(|share| share.runs.values_mut()) {
+        for &worker in self.batches.get(&job).into_iter().flat_map(|(_, workers)| workers) {
+            for run in
+                share_mut(&mut self.shares, worker, job).into_iter().flat_map(|share| share.runs_mut().values_mut())
+            {
                 if change(run) {
                     run.is_changed = true;
                     self.changed.insert(worker);
@@ -177,12 +236,32 @@ impl Assignments {
     /// Forgets some of a worker's runs, and returns them.
     pub fn remove(&mut self, worker: WorkerId, is_removed: impl Fn(RunId) -> bool) -> Vec<Run> {
         let shares = self.shares.get_mut(worker.index()).into_iter().flatten();
-        shares.flat_map(|share| share.runs.extract_if(.., |_, run| is_removed(run.id))).map(|(_, run)| run).collect()
+        shares
+            .flat_map(|share| share.runs_mut().extract_if(.., |_, run| is_removed(run.id)))
+            .map(|(_, run)| run)
+            .collect()
     }
 
-    /// Forgets the runs of every batch but these.
-    pub fn keep_only(&mut self, jobs: &[JobId]) {
-        self.shares.iter_mut().for_each(|shares| shares.retain(|share| jobs.contains(&share.job)));
+    /// Puts the batches in this order, and forgets the runs of every other.
+    pub fn follow_order(&mut self, jobs: &[JobId]) {
+        let mut before = std::mem::take(&mut self.batches);
+        for (place, &job) in (0..).zip(jobs) {
+            self.batches.entry(job).or_insert((place, before.remove(&job).unwrap_or_default().1));
+        }
+        for shares in &mut self.shares {
+            shares.retain_mut(|share| self.batches.get(&share.job).inspect(|it| share.place = it.0).is_some());
+            shares.sort_by_key(|share| share.place);
+        }
+    }
+
+    /// A worker has dialled, so all its batches are new to it.
+    pub fn note_new_batches(&mut self, worker: WorkerId) {
+        self.with_new_batches.push(worker);
+    }
+
+    /// The workers that have been given their first run of some batch since the last call. One may come twice.
+    pub fn take_workers_with_new_batches(&mut self) -> Vec<WorkerId> {
+        std::mem::take(&mut self.with_new_batches)
     }
 
     /// The runs that have changed since the last call, each worker's in order. The caller must send their orders, and
@@ -190,6 +269,7 @@ impl Assignments {
     pub fn drain_changes(&mut self) -> Vec<(WorkerId, Run)> {
         let mut changes = Vec::new();
         for worker in std::mem::take(&mut self.changed) {
+            // Nothing here changes what a share costs.
             for Share { runs, .. } in &mut self.shares[worker.index()] {
                 runs.retain(|_, run| run.has_input || !run.wanted.is_empty());
                 for run in runs.values_mut().filter(|run| run.is_changed) {
@@ -207,7 +287,7 @@ impl Assignments {
 
     /// The worker is not told of a change that is made through this.
     pub fn find(&mut self, worker: WorkerId, id: RunId) -> Option<&mut Run> {
-        share_mut(&mut self.shares, worker, id.job)?.runs.get_mut(&id.slice)
+        share_mut(&mut self.shares, worker, id.job)?.runs_mut().get_mut(&id.slice)
     }
 
     fn find_or_add(&mut self, worker: WorkerId, id: RunId, cause: Option<Cause>) -> &mut Run {
@@ -215,9 +295,15 @@ impl Assignments {
         let shares = &mut self.shares[worker.index()];
         let share = match shares.iter().position(|share| share.job == id.job) {
             Some(index) => &mut shares[index],
-            None => shares.push_mut(Share { job: id.job, runs: IndexMap::default() }),
+            None => {
+                let &mut (place, ref mut workers) = self.batches.entry(id.job).or_insert((u32::MAX, BTreeSet::new()));
+                workers.insert(worker);
+                self.with_new_batches.push(worker);
+                let share = Share { job: id.job, place, runs: IndexMap::default(), cost: Cell::new(None) };
+                shares.insert_mut(shares.partition_point(|other| other.place <= place), share)
+            }
         };
-        share.runs.entry(id.slice).or_insert(Run { id, cause, ..Run::default() })
+        share.runs_mut().entry(id.slice).or_insert(Run { id, cause, ..Run::default() })
     }
 
     fn share(&self, worker: WorkerId, job: JobId) -> Option<&Share> {

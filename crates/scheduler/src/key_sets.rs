@@ -8,6 +8,7 @@ use std::ops::Index;
 use std::sync::Arc;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use tutti_protocol::{KeySetId, NamedKeys, SrsId, TaskSet, TaskTable};
 
 use crate::costs::Costs;
@@ -78,6 +79,8 @@ impl KeySet {
 pub(crate) struct KeySets {
     /// As the workers are told them: the current set of each queue with a deadline comes before the others.
     pub list: Vec<KeySet>,
+    /// Each set's place in `list`.
+    places: FxHashMap<KeySetId, usize>,
     pub placements: BTreeMap<SrsId, Placement>,
 }
 
@@ -91,21 +94,24 @@ impl KeySets {
             records.extend(sets.in_service().map(|index| ((index != sets.current, is_background), &sets[index])));
         }
         records.sort_by_key(|&(importance, _)| importance);
+        let mut folders = FxHashMap::<_, BTreeSet<_>>::default();
+        records.iter().for_each(|(_, record)| _ = folders.entry(&record.manifest).or_default().insert(&record.name));
 
-        let mut before = std::mem::take(&mut self.list);
+        let mut before = FxHashMap::from_iter(self.list.drain(..).map(|set| (set.keys.id(), set)));
+        self.places.clear();
         for (_, record) in &records {
-            let others =
-                records.iter().filter(|(_, other)| other.manifest == record.manifest && other.name != record.name);
-            let other_folders = Vec::from_iter(BTreeSet::from_iter(others.map(|(_, other)| other.name.clone())));
+            let Some(folders) = folders.remove(&record.manifest) else { continue };
+            let other_folders = folders.into_iter().filter(|&name| *name != record.name).cloned().collect();
             let keys = NamedKeys {
                 name: record.name.clone(),
                 other_folders,
                 manifest: record.manifest,
                 srs: SrsId(record.srs),
             };
-            if let Some(index) = before.iter().position(|known| known.keys.id() == keys.id()) {
-                self.list.push(KeySet { keys, ..before.remove(index) });
-            } else if self.get(keys.id()).is_none() {
+            self.places.insert(keys.id(), self.list.len());
+            if let Some(known) = before.remove(&keys.id()) {
+                self.list.push(KeySet { keys, ..known });
+            } else {
                 out.push(Action::OpenKeys(keys.clone()));
                 self.list.push(KeySet { keys, slices: record.slices, costs: None, awaited_since: None });
             }
@@ -122,15 +128,23 @@ impl KeySets {
     }
 
     pub fn on_opened(&mut self, set: KeySetId, workload: Workload) {
-        if let Some(opened) = self.list.iter_mut().find(|it| it.keys.id() == set) {
-            opened.costs.get_or_insert(Costs::new(workload));
+        if let Some(&place) = self.places.get(&set) {
+            self.list[place].costs.get_or_insert(Costs::new(workload));
             self.tell_placements_the_costs();
         }
     }
 
     /// Where sets share an SRS, its slices' homes are chosen for the most important one.
     fn tell_placements_the_costs(&mut self) {
-        for set in self.list.iter().rev() {
+        // A set that a more important one covers is passed over.
+        let mut covered = BTreeMap::new();
+        let adds_slices = |set: &&KeySet| {
+            let covered = covered.entry(set.keys.srs).or_default();
+            std::mem::replace(covered, set.slices.max(*covered)) < set.slices
+        };
+        for set in
+            Vec::from_iter(self.list.iter().filter(|set| set.costs.is_some()).filter(adds_slices)).into_iter().rev()
+        {
             if let (Some(costs), Some(placement)) = (&set.costs, self.placements.get_mut(&set.keys.srs)) {
                 placement.set_costs((0..costs.slices()).map(|slice| costs.against_ordinary(slice)));
                 placement.smaller_sizes = costs.workload.smaller_sizes.to_vec();
@@ -143,7 +157,7 @@ impl KeySets {
     }
 
     pub fn get(&self, set: KeySetId) -> Option<&KeySet> {
-        self.list.iter().find(|it| it.keys.id() == set)
+        self.places.get(&set).map(|&place| &self.list[place])
     }
 
     /// `None` until the coordinator has opened the set.
@@ -162,7 +176,7 @@ impl KeySets {
     }
 
     pub fn costs_in_use_mut(&mut self, set: KeySetId) -> &mut Costs {
-        let costs = self.list.iter_mut().find(|it| it.keys.id() == set).and_then(|it| it.costs.as_mut());
+        let costs = self.places.get(&set).and_then(|&place| self.list[place].costs.as_mut());
         costs.expect("a batch starts only once its keys are open")
     }
 }

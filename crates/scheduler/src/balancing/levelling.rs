@@ -5,7 +5,7 @@
 
 use std::collections::BinaryHeap;
 
-use super::{Availability, CROWDED_WORK_PRICE, Move, Planner, ordered};
+use super::{Availability, CROWDED_WORK_PRICE, Forecast, Move, Planner, ordered};
 use crate::assignments::Run;
 use crate::workers::WorkerId;
 
@@ -19,10 +19,15 @@ impl Planner<'_> {
     pub(super) fn level(&mut self, moves_max: usize) {
         let view = &self.view;
         // Workers in doubt must keep to their own slices, or a wrong one cannot be told from its partners.
-        if view.authors.is_some() || view.forecasts.iter().any(|it| it.doubts > 0) || !view.unconfirmed.is_empty() {
+        if view.authors.is_some() || !view.unconfirmed.is_empty() {
             return;
         }
-        let available = self.forecasts().filter(|(_, it)| it.availability == Availability::Available);
+        if !view.forecasts.own().any(|(_, it)| has_slices_to_spare(it))
+            || view.forecasts.all().any(|(_, it)| it.doubts > 0)
+        {
+            return;
+        }
+        let available = view.forecasts.all().filter(|(_, it)| it.availability == Availability::Available);
         let ends = Vec::from_iter(available.map(|(id, it)| (it.end_of_proof(0.0, view), it.seconds_per_cost, id)));
         let (work, speed) = ends.iter().fold((0.0, 0.0), |sums, it| (sums.0 + it.0 / it.1, sums.1 + 1.0 / it.1));
         let limit = work / speed * (1.0 + view.tuning.level_margin) + SLACK_TASKS * view.task_time;
@@ -42,7 +47,7 @@ impl Planner<'_> {
     /// The move of one whole slice that does most for a late worker, and leaves its taker within the `limit`.
     fn best_slice_to_give(&self, from: WorkerId, limit: f32) -> Option<Move> {
         let (view, giver) = (&self.view, self.forecast(from));
-        if giver.cores < CORES_MIN || giver.runs_wanted() <= giver.cores as usize {
+        if !has_slices_to_spare(giver) {
             return None;
         }
         let end = giver.end_of_proof(0.0, view);
@@ -73,4 +78,8 @@ impl Planner<'_> {
         }
         best.map(|(_, best)| best)
     }
+}
+
+fn has_slices_to_spare(worker: &Forecast) -> bool {
+    worker.cores >= CORES_MIN && worker.runs_wanted() > worker.cores as usize
 }

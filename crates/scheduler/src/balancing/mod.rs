@@ -9,6 +9,7 @@
 //! slice. A cut before the task that is running is hedging: that task runs to its end anyway, and the first reply wins.
 
 mod forecast;
+mod forecasts;
 mod levelling;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
 use tutti_protocol::{SliceId, TaskSet};
 
 pub(crate) use self::forecast::{Availability, Forecast, Totals};
+pub(crate) use self::forecasts::Forecasts;
 use crate::Tuning;
 use crate::assignments::Run;
 use crate::costs::Costs;
@@ -76,8 +78,7 @@ pub(crate) struct View<'a> {
     pub task_time: f32,
     /// How much more work may be repeated at the lower price, as a cost.
     pub hedge_budget: f32,
-    /// By worker.
-    pub forecasts: Vec<Forecast>,
+    pub forecasts: Forecasts<'a>,
 }
 
 /// Some of one slice's tasks go to another worker.
@@ -113,8 +114,8 @@ fn usual_doubts(view: &View) -> u32 {
     if view.slice_doubts.is_empty() {
         return 0;
     }
-    let working = view.forecasts.iter().filter(|forecast| forecast.availability.is_working());
-    let mut doubts = Vec::from_iter(working.map(|forecast| forecast.doubts));
+    let working = view.forecasts.all().filter(|(_, forecast)| forecast.availability.is_working());
+    let mut doubts = Vec::from_iter(working.map(|(_, forecast)| forecast.doubts));
     doubts.sort_unstable();
     doubts.get(doubts.len().saturating_sub(1) / 2).copied().unwrap_or(0)
 }
@@ -133,7 +134,7 @@ impl Planner<'_> {
     fn cover(&mut self) {
         let mut unasked = self.view.missing.clone();
         let mut stranded = Vec::new();
-        for (worker, forecast) in self.forecasts() {
+        for (worker, forecast) in self.view.forecasts.own() {
             for run in &forecast.runs {
                 unasked[run.id.slice as usize] -= run.wanted | run.deferred;
                 if !run.wanted.is_empty() && !forecast.availability.is_working() {
@@ -151,7 +152,7 @@ impl Planner<'_> {
     /// draining workers, if the batch is held up.
     fn relieve_unwanted(&mut self) {
         let is_unwanted = |it| it == Availability::Far || (it == Availability::Draining && self.view.is_held_up);
-        let unwanted = self.forecasts().filter(|(_, forecast)| is_unwanted(forecast.availability));
+        let unwanted = self.view.forecasts.own().filter(|(_, forecast)| is_unwanted(forecast.availability));
         let runs = unwanted.flat_map(|(worker, forecast)| forecast.runs.iter().map(move |run| (worker, *run)));
         for (from, run) in Vec::from_iter(runs.filter(|(_, run)| !run.wanted.is_empty())) {
             let slice = run.id.slice;
@@ -203,11 +204,11 @@ impl Planner<'_> {
 
     /// Takes tasks from the worker that would end last, again and again, until no move gains enough.
     fn balance(&mut self, moves_max: usize) {
-        if self.view.forecasts.iter().all(|it| !it.can_take_more() || it.availability != Availability::Available) {
+        if self.view.forecasts.all().all(|(_, it)| !it.can_take_more() || it.availability != Availability::Available) {
             return;
         }
         let is_working = |it: &Forecast| it.availability.is_working() && !it.runs.is_empty();
-        let working = self.forecasts().filter(|(_, forecast)| is_working(forecast));
+        let working = self.view.forecasts.own().filter(|(_, forecast)| is_working(forecast));
         let mut ends: Vec<_> = working.map(|(worker, forecast)| (ordered(forecast.end()), worker)).collect();
         ends.sort_unstable();
         // With fewer than three workers there are no peers, and any gain counts.
@@ -313,9 +314,9 @@ impl Planner<'_> {
         let (costs, due) = (self.view.costs, self.view.due);
         let recruiting = self.view.tuning.recruiting_tasks;
         if let Some(from) = next.from {
-            self.view.forecasts[from.index()].give(next.slice, next.tasks, costs, due);
+            self.view.forecasts[from].give(next.slice, next.tasks, costs, due);
         }
-        self.view.forecasts[next.to.index()].take(next.slice, next.tasks, costs, due, recruiting);
+        self.view.forecasts[next.to].take(next.slice, next.tasks, costs, due, recruiting);
         self.moves.push(next);
     }
 
@@ -339,11 +340,7 @@ impl Planner<'_> {
     }
 
     fn forecast(&self, worker: WorkerId) -> &Forecast {
-        &self.view.forecasts[worker.index()]
-    }
-
-    fn forecasts(&self) -> impl Iterator<Item = (WorkerId, &Forecast)> {
-        (0..).map(WorkerId).zip(&self.view.forecasts)
+        &self.view.forecasts[worker]
     }
 }
 

@@ -57,7 +57,7 @@ fn plan_with(mut forecasts: Vec<Forecast>, change: impl FnOnce(&mut View)) -> Ve
         forecast.add_up(&costs, set(&DUE));
         forecast.runs.iter().for_each(|run| missing[run.id.slice as usize] |= run.wanted);
     }
-    let holders = vec![(0..forecasts.len() as u32).map(WorkerId).collect(); SLICES];
+    let holders = vec![Vec::from_iter((0..forecasts.len() as u32).map(WorkerId)); SLICES];
     let mut view = View {
         costs: &costs,
         tuning: &config.tuning,
@@ -76,7 +76,7 @@ fn plan_with(mut forecasts: Vec<Forecast>, change: impl FnOnce(&mut View)) -> Ve
         is_up_to_date: true,
         task_time: 1.0,
         hedge_budget: 1.0,
-        forecasts,
+        forecasts: Forecasts::new(forecasts.len(), holders[0].clone(), |id| forecasts[id.index()].clone()),
     };
     change(&mut view);
     super::plan(view, true).into_iter().map(|next| (next.slice, next.tasks, next.to.0)).collect()

@@ -9,6 +9,7 @@
 //!
 //! Each lane is placed in turn. It must be even by itself, for a batch that is alone, so the lanes before it count only in part.
 
+use std::cmp::Reverse;
 use std::collections::VecDeque;
 use std::ops::Range;
 
@@ -33,34 +34,31 @@ pub(super) struct DueHome {
 }
 
 impl Placement {
-    /// Finds a home for each slice that has none. With `may_even_out`, also moves slices off overloaded workers.
-    pub fn choose_homes(&mut self, workers: &Workers, may_even_out: bool, tuning: &Tuning) {
+    /// Finds a home for each slice that has none. It also moves slices off overloaded workers: in every lane, or `only` in
+    /// those of the queues with these places among the sharers.
+    pub fn choose_homes(&mut self, workers: &Workers, only: Option<&[usize]>, tuning: &Tuning) {
         let staying = Vec::from_iter(workers.ids().map(|id| self.is_staying(id, workers)));
         let (bands, mut lanes) = (self.bands(), std::mem::take(&mut self.lanes));
         let mut earlier = vec![0.0; self.disks.len()];
-        for lane in &mut lanes {
+        let count = lanes.len();
+        for (number, lane) in lanes.iter_mut().enumerate() {
+            let may_even_out = only.is_none_or(|places| places.iter().any(|place| place % count == number));
             for (home, due) in lane.homes.iter_mut().zip(&mut lane.due_homes) {
                 if let Some(home) = home.take_if(|home| !staying[home.index()]) {
                     due.get_or_insert(DueHome { home, awaited: home, is_promised: false });
                 }
             }
-            let (slices, costs) = (vec![Vec::new(); self.disks.len()], vec![0.0; self.disks.len()]);
-            let mut loads = Loads {
-                placement: self,
-                lane,
-                workers,
-                band: 0..0,
-                slices,
-                costs,
-                earlier: &earlier,
-                staying: &staying,
-            };
-            for band in &bands {
-                loads.add_band(band.clone());
-                loads.assign_missing_homes();
-                loads.move_to_due_homes();
-                if may_even_out {
-                    loads.even_out(tuning.home_gain_min);
+            if may_even_out || lane.homes.contains(&None) || lane.due_homes.iter().any(Option::is_some) {
+                let (slices, costs) = (vec![Vec::new(); self.disks.len()], vec![0.0; self.disks.len()]);
+                let (earlier, staying) = (&earlier, &staying);
+                let mut loads = Loads { placement: self, lane, workers, band: 0..0, slices, costs, earlier, staying };
+                for band in &bands {
+                    loads.add_band(band.clone());
+                    loads.assign_missing_homes();
+                    loads.move_to_due_homes();
+                    if may_even_out {
+                        loads.even_out(tuning.home_gain_min);
+                    }
                 }
             }
             for (home, cost) in lane.homes.iter().zip(&self.costs) {
@@ -132,8 +130,9 @@ impl Loads<'_> {
 
     /// Takes slices from the workers that would end last, for as long as that gains enough.
     fn even_out(&mut self, gain_min: f32) {
-        let mut latest: Vec<_> = self.workers.ids().filter(|&id| self.is_staying(id)).collect();
-        latest.sort_by(|&a, &b| self.time(b).total_cmp(&self.time(a)));
+        let mut latest: Vec<_> = self.workers.ids().filter(|id| !self.slices[id.index()].is_empty()).collect();
+        // The bits of a positive float have the float's own order.
+        latest.sort_by_cached_key(|&id| Reverse(self.time(id).to_bits()));
         // Workers from which a search has failed. Later searches ask for more, and need not pass through them.
         let mut dead_ends = FxHashSet::default();
         for worker in latest {

@@ -52,6 +52,8 @@ pub(crate) struct Placement {
     pub confined: Option<Confined>,
     /// Whether a disk has changed since this was last cleared.
     pub has_changed: bool,
+    /// The same, of a worker's state.
+    pub have_workers_changed: bool,
 }
 
 /// One worker's keys.
@@ -112,6 +114,10 @@ impl Placement {
         for (known, cost) in self.costs.iter_mut().zip(costs) {
             *known = cost;
         }
+    }
+
+    pub fn is_stale(&self) -> bool {
+        self.has_changed || self.have_workers_changed
     }
 
     pub fn slices(&self) -> u32 {
@@ -176,16 +182,20 @@ impl Placement {
     }
 
     /// Sends new orders to each worker whose keys to fetch, or whose home slices, are not what it was last told.
-    pub fn send_key_orders(&mut self, workers: &Workers, out: &mut Outbox) {
+    /// Returns whether any of them has keys to fetch.
+    pub fn send_key_orders(&mut self, workers: &Workers, out: &mut Outbox) -> bool {
+        let mut has_fetches = false;
         for (id, home_slices) in workers.ids().zip(self.home_slices()) {
             let disk = &mut self.disks[id.index()];
             let news = (disk.to_fetch.clone(), home_slices);
             if workers[id].health != Health::Gone && disk.told.as_ref() != Some(&news) {
                 let (fetch, home_slices) = disk.told.insert(news).clone();
                 let urgent = fetch.iter().take_while(|slice| disk.urgent.contains(slice)).count() as u32;
+                has_fetches |= !fetch.is_empty();
                 out.send(&workers[id], Order::Keys { srs: self.srs, fetch, urgent, home_slices });
             }
         }
+        has_fetches
     }
 
     /// Whether a worker can be counted on for later batches with these keys.

@@ -50,7 +50,7 @@ fn restarts_in_any_order_leave_every_slice_where_it_was() {
             } else {
                 workers.on_inventory(id, &Inventory::default(), Duration::ZERO);
             }
-            placement.choose_homes(&workers, true, &Tuning::default());
+            placement.choose_homes(&workers, None, &Tuning::default());
         }
         assert_eq!(placement.homes(0), before, "seed {seed}");
     }
@@ -69,7 +69,7 @@ fn slices_of_unlike_cost_are_spread_by_cost_and_so_is_every_prefix_of_them() {
         workers.on_inventory(id, &Inventory::default(), Duration::ZERO);
         placement.on_inventory(id, &HeldKeys { slices: (0..128).collect(), ..HeldKeys::default() });
     }
-    placement.choose_homes(&workers, true, &Tuning::default());
+    placement.choose_homes(&workers, None, &Tuning::default());
 
     let mut loads = [0.0f32; 4];
     for (home, cost) in placement.homes(0).iter().zip(costs) {
@@ -104,7 +104,7 @@ fn every_size_stays_evenly_spread_while_machines_are_replaced() {
         for id in workers.ids() {
             placement.disks[id.index()].to_fetch.clone().into_iter().for_each(|slice| placement.on_key_held(id, slice));
         }
-        placement.choose_homes(&workers, true, &config.tuning);
+        placement.choose_homes(&workers, None, &config.tuning);
         let busiest = |size: u32| {
             let counts =
                 placement.home_slices().into_iter().map(|slices| slices.partition_point(|&slice| slice < size));

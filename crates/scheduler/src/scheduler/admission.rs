@@ -16,7 +16,7 @@ use crate::{Refused, Shortage};
 const HINT_MAX: Duration = Duration::from_secs(30);
 
 /// The next proof is taken to need this many times as long as the recent ones, so that few clients are refused twice.
-const HINT_MARGIN: f32 = 1.25;
+const HINT_MARGIN: f32 = 1.15;
 
 /// For this long after a term starts, or after a new worker joins, the leader assumes that the missing workers are
 /// still connecting. A refusal then says so, instead of asking for more workers.
@@ -182,21 +182,33 @@ impl Survey<'_> {
     ///
     /// The batch waits for all that is sealed in its own queue, and for one batch of each other queue that has a deadline.
     pub(super) fn could_prove_in_time(&self, queue: &Queue, size: u32) -> bool {
-        let core_seconds = |set: KeySetId, slices: u32, work_done: f32| {
-            let costs = self.key_sets.costs(set)?;
-            let left = costs.batch(slices.min(costs.slices()) as usize) - work_done;
-            Some(left.max(0.0) * self.best_pace(self.key_sets[set].keys.srs, costs)?)
-        };
-        let left_of = |it: &ProvingBatch| core_seconds(it.set, it.slices.len() as u32, it.work).unwrap_or(0.0);
-        let in_hand = |queue: &Queue| queue.settings.deadline.and(queue.proving_sealed().next()).map_or(0.0, left_of);
-        let of_others = self.work_in_hand.get_or_init(|| self.queues.iter().map(in_hand).sum()) - in_hand(queue);
-        let ahead = of_others + queue.proving_sealed().map(left_of).sum::<f32>();
+        let of_others = self.work_in_hand() - self.first_work_of(queue);
+        let ahead = of_others + queue.proving_sealed().map(|batch| self.work_left(batch)).sum::<f32>();
         let unstarted = (queue.unfinished() - queue.proving_sealed().count()) as f32 + 1.0 - queue.history.early_share;
-        let work = ahead + unstarted * core_seconds(queue.current_set(), size, 0.0).unwrap_or(0.0);
+        let work = ahead + unstarted * self.core_seconds(queue.current_set(), size, 0.0).unwrap_or(0.0);
 
         let (cadence, deadline) = (queue.settings.cadence, queue.settings.deadline.unwrap_or_default());
         let time = deadline.max(deadline.min(cadence) + cadence);
         work <= time.as_secs_f32() * self.census().cores as f32
+    }
+
+    /// The core-seconds that are left of the first sealed batch of each queue with a deadline.
+    fn work_in_hand(&self) -> f32 {
+        *self.work_in_hand.get_or_init(|| self.queues.busy().map(|queue| self.first_work_of(queue)).sum())
+    }
+
+    fn first_work_of(&self, queue: &Queue) -> f32 {
+        queue.settings.deadline.and(queue.proving_sealed().next()).map_or(0.0, |batch| self.work_left(batch))
+    }
+
+    fn work_left(&self, batch: &ProvingBatch) -> f32 {
+        self.core_seconds(batch.set, batch.slices.len() as u32, batch.work).unwrap_or(0.0)
+    }
+
+    fn core_seconds(&self, set: KeySetId, slices: u32, work_done: f32) -> Option<f32> {
+        let costs = self.key_sets.costs(set)?;
+        let left = costs.batch(slices.min(costs.slices()) as usize) - work_done;
+        Some(left.max(0.0) * self.best_pace(self.key_sets[set].keys.srs, costs)?)
     }
 
     /// For how long a queue has had too few workers.
@@ -231,7 +243,9 @@ impl Survey<'_> {
         let second_longest = times.iter().rev().take(2).next_back().copied().unwrap_or_default();
         // The longer a proof is overdue, the longer it is likely to be.
         let if_overdue = waited.mul_f32(self.config.tuning.hint_share_of_shortage).min(HINT_MAX);
-        second_longest.mul_f32(HINT_MARGIN).saturating_sub(waited).max(if_overdue)
+        // The recent proofs do not show an overload that has just begun.
+        let by_work = Duration::from_secs_f32(self.work_in_hand() / self.census().cores.max(1) as f32).min(HINT_MAX);
+        second_longest.mul_f32(HINT_MARGIN).saturating_sub(waited).max(if_overdue).max(by_work)
     }
 }
 

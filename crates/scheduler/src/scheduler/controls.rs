@@ -31,13 +31,14 @@ impl Scheduler {
             grouping: None,
             resend: TaskSet::NONE,
         };
-        self.send_batches();
+        self.update_order();
+        self.send_batches(id);
         self.out.send(&self.workers[id], Order::Assign(assignment));
     }
 
-    /// The batches of the controls that have been sent. A worker would drop the run of a batch that it is not told of.
-    pub(super) fn jobs_of_controls(&self) -> impl Iterator<Item = JobId> {
-        let streaks = self.workers.iter().flat_map(|worker| worker.crash_streaks.values());
+    /// The batches of the controls that a worker has been sent. A worker would drop the run of a batch that it is not told of.
+    pub(super) fn jobs_of_controls(&self, id: WorkerId) -> impl Iterator<Item = JobId> {
+        let streaks = self.workers[id].crash_streaks.values();
         streaks.filter(|streak| streak.control.was_sent).map(|streak| streak.control.run.job)
     }
 }

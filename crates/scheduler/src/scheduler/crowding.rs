@@ -5,34 +5,26 @@
 
 use std::collections::BTreeSet;
 
-use tutti_protocol::Order;
-
 use super::Scheduler;
 use super::capacity::sealed_and_proven_sizes;
 use crate::queue::Queue;
 use crate::rounds::ProvingBatch;
-use crate::workers::Health;
 
 impl Scheduler {
-    /// Decides which batches are crowded, and tells the workers if that has changed.
+    /// Decides which batches are crowded.
     pub(super) fn update_crowding(&mut self) {
-        let crowded = self.count_crowded();
-        let jobs = BTreeSet::from_iter(&self.batches_sent[..crowded]);
-        self.queues.proving_mut().for_each(|batch| batch.is_crowded = jobs.contains(&batch.job));
-        if std::mem::replace(&mut self.crowded_sent, crowded as u32) != self.crowded_sent {
-            for worker in self.workers.iter().filter(|worker| worker.health != Health::Gone) {
-                self.out.send(worker, Order::Crowded(self.crowded_sent));
-            }
-        }
+        let crowded = self.count_crowded() as u32;
+        self.queues.proving_mut().for_each(|batch| batch.is_crowded = self.assignments.place_of(batch.job) < crowded);
+        self.must_brief_all |= std::mem::replace(&mut self.briefing.crowded, crowded) != crowded;
     }
 
     /// How many of the most urgent batches have another pressing behind them.
     fn count_crowded(&self) -> usize {
-        let jobs = BTreeSet::from_iter(self.queues.iter().flat_map(pressing).map(|batch| batch.job));
+        let jobs = BTreeSet::from_iter(self.queues.busy().flat_map(pressing).map(|batch| batch.job));
         if !jobs.is_empty() && self.is_saturated() {
-            self.batches_sent.len().saturating_sub(1)
+            self.briefing.batches.len().saturating_sub(1)
         } else if jobs.len() > 1 && self.do_batches_press() {
-            self.batches_sent.iter().rposition(|job| jobs.contains(job)).unwrap_or(0)
+            self.briefing.batches.iter().rposition(|job| jobs.contains(job)).unwrap_or(0)
         } else {
             0
         }
@@ -40,12 +32,12 @@ impl Scheduler {
 
     /// Whether the cadences take nearly all the cores. Then even an open batch presses: what it does not do now makes it late.
     fn is_saturated(&self) -> bool {
-        self.share_in_use() > self.config.tuning.crowded_load && self.queues.iter().all(|it| self.has_time_to_spare(it))
+        self.share_in_use() > self.config.tuning.crowded_load && self.queues.busy().all(|it| self.has_time_to_spare(it))
     }
 
     /// Whether the sealed batches wait for each other: behind one that is late, or else in several queues.
     fn do_batches_press(&self) -> bool {
-        let queues = self.queues.iter().filter(|queue| pressing(queue).next().is_some());
+        let queues = self.queues.busy().filter(|queue| pressing(queue).next().is_some());
         queues.clone().any(|queue| queue.is_late(self.now))
             || (queues.clone().count() > 1 && queues.clone().all(|queue| self.has_time_to_spare(queue)))
     }

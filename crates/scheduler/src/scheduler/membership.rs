@@ -19,7 +19,7 @@ impl Scheduler {
     pub(super) fn connect(&mut self, link: LinkId, hello: &Hello) {
         let known = self.workers.named(&hello.name).or_else(|| self.workers.rename_predecessor(&hello.name));
         let id = known.unwrap_or_else(|| {
-            let is_involved = |id| self.queues.iter().flat_map(Queue::proving).any(|batch| batch.involves(id));
+            let is_involved = |id| self.queues.busy().flat_map(Queue::proving).any(|batch| batch.involves(id));
             let id = self.workers.add(&hello.name, is_involved, self.now, &self.config.tuning);
             self.queues.proving_mut().for_each(|batch| _ = batch.bytes_sent.remove(&id));
             self.rivals.forget(id);

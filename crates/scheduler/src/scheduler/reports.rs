@@ -59,8 +59,9 @@ impl Scheduler {
         } else if let Report::Sum(sum) = report {
             Some(sum.job)
         } else {
-            let served = self.queues.proving().find(|batch| batch.slices_served.contains_key(&id));
-            served.or(self.queues.proving().next()).map(|batch| batch.job)
+            let served =
+                self.batches_of(id).map(|(batch, _)| batch).find(|batch| batch.slices_served.contains_key(&id));
+            served.or_else(|| self.queues.proving().next()).map(|batch| batch.job)
         };
         if let Some(job) = job {
             self.with_batch(job, |batch| *batch.bytes_sent.entry(id).or_default() += bytes);
@@ -127,14 +128,8 @@ impl Scheduler {
                 self.leftovers.keep(job, set, self.now);
             }
         }
-        self.send_batches();
-        self.out.send(&self.workers[id], Order::Batches(self.batches_sent.clone()));
-        if self.crowded_sent > 0 {
-            self.out.send(&self.workers[id], Order::Crowded(self.crowded_sent));
-        }
-        if self.expected_sent.is_some() {
-            self.out.send(&self.workers[id], Order::Expect(self.expected_sent));
-        }
+        self.update_order();
+        self.assignments.note_new_batches(id);
         if self.workers[id].quarantine.is_some() {
             return self.out.send(&self.workers[id], Order::Reset);
         }
@@ -142,7 +137,7 @@ impl Scheduler {
             if self.leftovers.jobs().any(|job| job == run.job) {
                 self.assignments.adopt(id, run, done);
             }
-            let Some(set) = self.queues.set_of(run.job).filter(|_| self.batches_sent.contains(&run.job)) else {
+            let Some(set) = self.queues.set_of(run.job).filter(|_| self.briefing.batches.contains(&run.job)) else {
                 continue;
             };
             let has_key = self.key_sets.placement_of(set).held_by(id).contains(&run.slice);
@@ -264,7 +259,7 @@ impl Scheduler {
     /// Any other may have ceased to hold the key since it was asked.
     fn take_from_others(&mut self, run: Run, task: TaskId) {
         if !run.wanted.contains(task) {
-            self.workers.ids().for_each(|id| self.assignments.take(id, run.id, task.into()));
+            self.assignments.take_from_all(run.id, task.into());
         }
     }
 
@@ -332,7 +327,7 @@ impl Scheduler {
             TaskSet::from_iter(runs.map(|run| if batch.is_open { run.undeferred() } else { run.wanted }))
         };
         // The worker may have no memory for any batch but the most urgent that wants something of it.
-        let most_urgent = self.queues.proving().find(|batch| !wanted(batch).is_empty());
+        let most_urgent = self.batches_of(id).map(|(batch, _)| batch).find(|batch| !wanted(batch).is_empty());
         let is_awaited = most_urgent.is_some_and(|batch| !(wanted(batch) & batch.due()).is_empty());
         let running = self.workers[id].running.map(|running| (running.run, running.task));
         if !is_awaited || running != self.next_task(id) {
@@ -345,8 +340,6 @@ impl Scheduler {
 
     /// The worker's run that a report is about, unless the report is stale.
     fn find_run(&self, id: WorkerId, done: &Done) -> Option<Run> {
-        self.queues
-            .proving()
-            .find_map(|batch| self.assignments.get(id, RunId { job: batch.job, slice: batch.slice_of(done)? }).copied())
+        self.batches_of(id).find_map(|(batch, share)| share.run(batch.slice_of(done)?).copied())
     }
 }

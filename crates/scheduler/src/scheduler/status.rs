@@ -91,13 +91,15 @@ impl Survey<'_> {
         for worker in &mut workers {
             worker.queue.take_if(|queue| !is_shown(queue));
         }
-        let batches = self.queues.proving().map(|batch| self.batch_view(batch, now));
+        let listed = Vec::from_iter(self.workers.ids().filter(|&id| self.workers[id].is_shown()));
+        let batches =
+            self.queues.proving().filter(|batch| self.queues.of(batch.job).is_some_and(|it| is_shown(it.name())));
         Snapshot {
             summary: oldest.and_then(|queue| self.summary(queue.name())).unwrap_or_default(),
             queues: shown.map(|queue| self.describe(queue)).collect(),
             workers,
             workers_unseen: self.workers_unseen(),
-            batches: batches.filter(|batch| is_shown(&batch.queue)).collect(),
+            batches: batches.map(|batch| self.batch_view(batch, &listed, now)).collect(),
             revoked: Vec::new(), // The coordinator keeps those, and fills them in.
         }
     }
@@ -120,14 +122,14 @@ impl Survey<'_> {
 
     /// Whether some batch waits that the live workers are enough to prove.
     pub fn could_make_progress(&self) -> bool {
-        self.queues.iter().any(|queue| self.could_move(queue))
+        self.queues.busy().any(|queue| self.could_move(queue))
     }
 
     /// The queues that could make progress, but for those whose oldest batch wants workers that a more urgent one has.
     pub fn unhindered_queues(&self) -> Vec<QueueName> {
         let behind = BTreeSet::from_iter(self.queues.proving().filter(|it| !it.is_blocked()).map(|it| it.job).skip(1));
         let gives_way = |queue: &Queue| queue.is_held_back() || queue.oldest().is_some_and(|job| behind.contains(&job));
-        let unhindered = self.queues.iter().filter(|queue| self.could_move(queue) && !gives_way(queue));
+        let unhindered = self.queues.busy().filter(|queue| self.could_move(queue) && !gives_way(queue));
         unhindered.map(|queue| queue.name().clone()).collect()
     }
 
@@ -325,7 +327,7 @@ impl Survey<'_> {
         }
     }
 
-    fn batch_view(&self, batch: &ProvingBatch, now: Duration) -> BatchView {
+    fn batch_view(&self, batch: &ProvingBatch, listed: &[WorkerId], now: Duration) -> BatchView {
         let (table, due) = (&batch.table, batch.due());
         let slice_view = |slice: &SliceState| SliceView {
             has_input: slice.input.is_some(),
@@ -336,7 +338,8 @@ impl Survey<'_> {
             stand_in: slice.stand_in,
         };
         let mut slices: Vec<_> = batch.slices.iter().map(slice_view).collect();
-        for (listed, id) in (0..).zip(self.workers.ids().filter(|&id| self.workers[id].is_shown())) {
+        let with_place = |id| Some((listed.binary_search(&id).ok()? as u32, id));
+        for (listed, id) in self.assignments.workers_of(batch.job).filter_map(with_place) {
             for run in self.assignments.of_job(id, batch.job).filter(|run| !(run.wanted & due).is_empty()) {
                 slices[run.id.slice as usize].workers.push(listed);
             }

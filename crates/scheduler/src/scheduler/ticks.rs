@@ -1,22 +1,24 @@
 //! When the scheduler's timer is due, and the upkeep that is done then.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use tutti_protocol::{RunId, SliceId};
+use tutti_protocol::{RunId, SliceId, SrsId};
 
 use super::{Scheduler, Startup};
 use crate::Action;
 use crate::placement::Placement;
 use crate::queue::Queue;
+use crate::rounds::ProvingBatch;
 use crate::workers::{Activity, WorkerId};
 
 /// A *tick* is a timer event, on which the scheduler looks at every worker. These lower bounds on the gap between ticks
 /// keep that a small part of the leader's core, however many workers there are and however short their tasks.
 const TICK_GAP_MIN: Duration = Duration::from_millis(2);
 const TICK_GAP_MIN_PER_WORKER: Duration = Duration::from_micros(20);
-/// A plan looks at every slice too. This bound does not delay the tick that follows a loss.
-const TICK_GAP_MIN_PER_SLICE: Duration = Duration::from_micros(5);
+/// A plan looks at every slice too. This bound does not delay the plan that follows a loss.
+pub(super) const PLAN_GAP_MIN_PER_SLICE: Duration = Duration::from_micros(5);
 /// Probes, quarantines and the startup all time out on ticks, so none of them is later than this, unless ticks are slow.
 const TICK_GAP_MAX: Duration = Duration::from_millis(200);
 /// A tick is followed by a *rest* of this many times its length, which leaves four fifths of the leader's time to reports.
@@ -78,9 +80,11 @@ impl Scheduler {
             self.workers.update_typical_pace(placement.srs);
         }
         let is_proving = self.queues.proving().next().is_some();
+        let lost_before = self.workers.iter().filter(|worker| !worker.is_responsive()).count();
         for silent in self.workers.detect_failures(now, unread_for, self.activity(), &self.config, &mut self.out) {
             self.hang_up(silent);
         }
+        self.is_plan_urgent |= self.workers.iter().filter(|worker| !worker.is_responsive()).count() != lost_before;
         self.make_way_for_twins();
         self.forget_departed();
         self.weigh_crashes();
@@ -93,8 +97,10 @@ impl Scheduler {
             (true, false) => TICK_GAP_MAX,
             (false, _) => PLACING_GAP_MAX,
         };
-        if has_startup_advanced || self.are_homes_stale || now >= self.placed_at + gap_min {
-            self.update_placement(self.are_homes_stale || !is_proving);
+        if has_startup_advanced || now >= self.placed_at + gap_min {
+            self.update_placements(Vec::from_iter(self.key_sets.placements.keys().copied()), !is_proving);
+        } else {
+            self.update_placements(BTreeSet::from_iter(self.homes_to_even_out.iter().map(|&(srs, _)| srs)), false);
         }
         self.dismiss_drained();
         self.answer_seals();
@@ -115,7 +121,8 @@ impl Scheduler {
             batch.review_findings(lone_worker, |id| self.workers[id].is_alive(), self.now);
             let job = batch.job;
             let is_being_tried = |slice| {
-                let mut runs = self.workers.ids().filter_map(|id| self.assignments.get(id, RunId { job, slice }));
+                let mut runs =
+                    self.assignments.workers_of(job).filter_map(|id| self.assignments.get(id, RunId { job, slice }));
                 runs.any(|run| !run.wanted.is_empty())
             };
             batch.shorten_hold(is_being_tried, self.now);
@@ -124,7 +131,7 @@ impl Scheduler {
 
     /// A long try ends with its batch, and must not excuse a later hang. A worker that has other work gets time to show it.
     fn end_long_tries(&mut self) {
-        let batches = self.queues.iter().flat_map(Queue::proving);
+        let batches = self.queues.busy().flat_map(Queue::proving);
         let triers = BTreeSet::from_iter(batches.flat_map(|batch| batch.tries.long_triers()));
         for id in self.workers.ids().filter(|id| !triers.contains(id)) {
             let worker = &mut self.workers[id];
@@ -134,7 +141,7 @@ impl Scheduler {
     }
 
     pub(super) fn activity(&self) -> Activity {
-        let of_sealed = if self.crowded_sent > 0 { Activity::Crowded } else { Activity::Proving };
+        let of_sealed = if self.briefing.crowded > 0 { Activity::Crowded } else { Activity::Proving };
         let of_batches = self.queues.proving().map(|it| if it.is_open { Activity::Filling } else { of_sealed });
         // An upload's byte budget counts from its start, even if no input is whole for a long time.
         of_batches
@@ -147,7 +154,7 @@ impl Scheduler {
     fn check_keys_are_opened(&mut self) {
         for set in self.key_sets.list.iter_mut().filter(|set| set.costs.is_none()) {
             let id = set.keys.id();
-            let is_awaited = self.queues.iter().any(|queue| queue.awaits_proof_with(id))
+            let is_awaited = self.queues.busy().any(|queue| queue.awaits_proof_with(id))
                 && self.workers.live().any(|worker| worker.is_able(id));
             set.awaited_since = is_awaited.then(|| set.awaited_since.unwrap_or(self.now));
             if set.awaited_since.take_if(|since| self.now > *since + OPENING_TIME_MAX).is_some() {
@@ -157,37 +164,57 @@ impl Scheduler {
         }
     }
 
-    pub(super) fn is_placement_stale(&self) -> bool {
-        self.workers.has_changed || self.key_sets.placements.values().any(|placement| placement.has_changed)
+    fn is_placement_stale(&self) -> bool {
+        self.workers.has_changed || self.key_sets.placements.values().any(Placement::is_stale)
     }
 
-    /// Brings the placement up to date, and tells the workers.
-    pub(super) fn update_placement(&mut self, may_even_out: bool) {
+    /// Before a batch's first plan, brings its homes up to date.
+    pub(super) fn place_new_batches(&mut self) {
+        let is_stale = |batch: &&ProvingBatch| {
+            let has_ended_batch = self.homes_to_even_out.iter().any(|&(srs, _)| srs == batch.srs);
+            has_ended_batch || self.workers.has_changed || self.key_sets.placements[&batch.srs].is_stale()
+        };
+        let new = self.queues.proving().filter(|batch| !batch.was_planned).filter(is_stale);
+        let homes = BTreeSet::from_iter(new.map(|batch| (batch.srs, self.queues.place_among_sharers(batch.job))));
+        self.homes_to_even_out.extend(&homes);
+        self.update_placements(BTreeSet::from_iter(homes.into_iter().map(|(srs, _)| srs)), false);
+    }
+
+    /// Brings the placements of these SRSs up to date, and tells the workers. With `is_idle`, all their homes are evened out.
+    fn update_placements(&mut self, of: impl IntoIterator<Item = SrsId>, is_idle: bool) {
         if self.startup == Startup::Listening {
             return;
         }
-        let distrusted =
-            Vec::from_iter(self.key_sets.placements.values().map(|placement| self.distrusted_holders(placement)));
-        for (placement, distrusted) in self.key_sets.placements.values_mut().zip(distrusted) {
+        if std::mem::take(&mut self.workers.has_changed) {
+            self.key_sets.placements.values_mut().for_each(|placement| placement.have_workers_changed = true);
+        }
+        let mut updated = 0;
+        for srs in of {
+            let places = self.homes_to_even_out.extract_if(.., |&(other, _)| other == srs).map(|(_, place)| place);
+            let places = Vec::from_iter(places);
+            let Some(distrusted) = self.key_sets.placements.get(&srs).map(|it| self.distrusted_holders(it)) else {
+                continue;
+            };
+            let placement = self.key_sets.placements.get_mut(&srs).expect("it was just read");
             if self.startup == Startup::Complete {
-                let srs = placement.srs;
                 let sizes = self.key_sets.list.iter().filter(|set| set.keys.srs == srs).flat_map(|set| set.sizes());
-                let sealed = self.queues.iter().flat_map(Queue::proving_sealed).filter(|batch| batch.srs == srs);
+                let sealed = self.queues.busy().flat_map(Queue::proving_sealed).filter(|batch| batch.srs == srs);
                 let sealed = sealed.map(|batch| batch.slices.len() as u32);
                 placement.choose_expendable_keys(sizes, sealed, &self.workers, &self.config);
                 placement.replicate_keys(&self.workers, &distrusted, &self.config, self.now, &mut self.out);
             }
-            placement.choose_homes(&self.workers, may_even_out, &self.config.tuning);
-            if self.startup == Startup::Complete && may_even_out && distrusted.is_empty() {
-                let is_in_use = |id, slice| self.assignments.of(id).any(|run| run.id.slice == slice);
+            placement.choose_homes(&self.workers, (!is_idle).then_some(&places), &self.config.tuning);
+            if self.startup == Startup::Complete && (is_idle || !places.is_empty()) && distrusted.is_empty() {
+                let is_in_use = |id, slice| self.assignments.shares(id).any(|share| share.run(slice).is_some());
                 placement.drop_surplus_keys(&self.workers, is_in_use, &self.config, &mut self.out);
             }
-            placement.send_key_orders(&self.workers, &mut self.out);
-            placement.has_changed = false;
+            self.must_brief_all |= placement.send_key_orders(&self.workers, &mut self.out);
+            (placement.has_changed, placement.have_workers_changed) = (false, false);
+            updated += 1;
         }
-        self.placed_at = self.now;
-        self.are_homes_stale &= !may_even_out;
-        self.workers.has_changed = false;
+        if updated == self.key_sets.placements.len() {
+            self.placed_at = self.now;
+        }
     }
 
     /// For each slice of a placement that is in doubt, the workers that cannot be counted on for it.
@@ -195,7 +222,9 @@ impl Scheduler {
         let mut distrusted = Vec::new();
         for batch in self.queues.proving().filter(|batch| batch.srs == placement.srs) {
             let holders = |slice: SliceId| placement.holders[slice as usize].iter().copied();
-            let unable = Vec::from_iter(self.workers.ids().filter(|&id| self.workers[id].is_unable(batch.set)));
+            let unable = LazyCell::new(|| {
+                Vec::from_iter(self.workers.ids().filter(|&id| self.workers[id].is_unable(batch.set)))
+            });
             let mut add = |slice, unfit: &[WorkerId]| distrusted.push((slice, [unfit, &unable].concat()));
             for slice in batch.doubted_slices() {
                 add(slice, &Vec::from_iter(holders(slice).filter(|&holder| batch.doubts_of(holder) > 0)));
@@ -217,8 +246,8 @@ impl Scheduler {
     pub(super) fn tick_gap(&self) -> Duration {
         let busy_gap = self.workers.time_scale.task.mul_f64(self.config.tuning.tick_gap_tasks.into());
         let slices = self.queues.proving().next().map_or(0, |batch| batch.slices.len() as u32);
-        let busy_gap = busy_gap.max(TICK_GAP_MIN_PER_SLICE * slices);
-        let gap = if self.queues.iter().all(|queue| queue.len() + queue.open() == 0) { TICK_GAP_MAX } else { busy_gap };
+        let busy_gap = busy_gap.max(PLAN_GAP_MIN_PER_SLICE * slices);
+        let gap = if self.queues.busy().next().is_none() { TICK_GAP_MAX } else { busy_gap };
         gap.min(TICK_GAP_MAX).max(self.tick_gap_min())
     }
 
@@ -226,8 +255,14 @@ impl Scheduler {
         TICK_GAP_MIN.max(TICK_GAP_MIN_PER_WORKER * self.workers.len() as u32)
     }
 
-    /// Brings the next tick forward, but not to this instant, so that one tick deals with a whole burst of events.
+    /// Something has happened to a worker, which the next plan must deal with soon.
     pub(super) fn tick_soon(&mut self) {
+        self.is_plan_urgent = true;
+        self.bring_tick_forward();
+    }
+
+    /// The next tick comes soon, but not at this instant, so that one tick deals with a whole burst of events.
+    pub(super) fn bring_tick_forward(&mut self) {
         self.tick_at = self.tick_at.min(self.now + self.tick_gap_min());
     }
 }

@@ -16,10 +16,10 @@ impl Scheduler {
             self.leave_out(Vec::new());
             return self.queues.proving_mut().for_each(|batch| batch.slow_zones.clear());
         }
-        let batches = self.queues.iter().flat_map(|queue| queue.proving().map(move |batch| (queue, batch)));
+        let batches = self.queues.busy().flat_map(|queue| queue.proving().map(move |batch| (queue, batch)));
         let works = BTreeMap::from_iter(batches.map(|(queue, batch)| (batch.job, self.round_work(queue, batch))));
         let Some(largest) = works.values().copied().max() else { return };
-        let of_sealed = self.queues.iter().flat_map(Queue::proving_sealed).map(|batch| works[&batch.job]).sum();
+        let of_sealed = self.queues.busy().flat_map(Queue::proving_sealed).map(|batch| works[&batch.job]).sum();
         // An open batch counts too, so that a zone which it will use from its seal on is not left out while it fills.
         self.leave_out(self.workers.zones_too_slow_for(largest.max(of_sealed)));
         // A zone that is worth its round trips to a large batch may not be to a small one, which then leaves the zone to the

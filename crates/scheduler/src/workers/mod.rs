@@ -26,7 +26,7 @@ use self::speed::PACE_RANGE;
 pub(crate) use self::speed::Pace;
 use self::sweeps::Sweeps;
 use self::worker::Quarantine;
-pub(crate) use self::worker::{Health, Offence, Running, Worker};
+pub(crate) use self::worker::{Briefing, Health, Offence, Running, Worker};
 use crate::event::Outbox;
 use crate::{LinkId, Note, Tuning};
 
@@ -149,6 +149,7 @@ impl Workers {
         worker.contact = Contact::new(now);
         worker.answer_times = AnswerTimes::default();
         worker.running = None;
+        worker.briefing = None;
         worker.problems.clear();
         worker.is_draining |= inventory.is_draining;
         worker.knows_of_drain = inventory.is_draining;

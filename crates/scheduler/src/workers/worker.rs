@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tutti_protocol::{Ability, KeySetId, NamedKeys, RunId, SrsId, Tag, TaskId, Usage};
+use tutti_protocol::{Ability, JobId, KeySetId, NamedKeys, RunId, SrsId, Tag, TaskId, Usage};
 
 use super::crashing::CrashStreak;
 use super::detector::Contact;
@@ -60,6 +60,17 @@ pub(crate) enum Offence {
 pub(crate) struct Quarantine {
     pub offence: Offence,
     pub until: Duration,
+}
+
+/// The order of the batches, for the whole fleet or for one worker.
+#[derive(Debug, Default)]
+pub(crate) struct Briefing {
+    /// The most urgent comes first.
+    pub batches: Vec<JobId>,
+    /// How many of the first are crowded.
+    pub crowded: u32,
+    /// The batch whose challenge is about to come.
+    pub expected: Option<JobId>,
 }
 
 /// The task that a worker should be running, going by its orders and its reports.
@@ -128,6 +139,8 @@ pub(crate) struct Worker {
     pub inputs_sent_by: Duration,
     /// When the witnesses that it was given with a raised limit must have ended.
     pub long_tries_end_by: Duration,
+    /// What it has been told of the batches since its last inventory.
+    pub briefing: Option<Briefing>,
     pub running: Option<Running>,
     /// When it reported a task, if its next has not been predicted since. A prediction looks at all its runs, so none is
     /// made until `running` is read.

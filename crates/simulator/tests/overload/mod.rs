@@ -50,3 +50,22 @@ fn beyond_capacity_throughput_holds_and_a_background_batch_is_not_starved() {
         assert!(background < 2.0 * f64::from(CADENCE) + 4.0 * calm, "seed {seed}: {background} s");
     }
 }
+
+#[test]
+fn a_place_in_a_full_backlog_has_nearly_always_come_free_by_the_time_of_the_hint() {
+    let (mut refusals, mut too_short, mut hinted, mut needed) = (0, 0, 0.0, 0.0);
+    for seed in 0..4 {
+        let record = run(&twice_the_capacity(seed)).unwrap();
+        for queue in record.batches.chunks_exact(BATCHES) {
+            for (batch, hint) in queue.iter().filter_map(|batch| Some((batch, batch.hints.first()?.as_secs_f64()))) {
+                let waits = queue.iter().map(|other| ended_at(other) - batch.submitted_at.as_secs_f64());
+                let until_free = waits.filter(|&wait| wait > 0.0).fold(f64::MAX, f64::min);
+                (refusals, too_short) = (refusals + 1, too_short + u32::from(hint < until_free));
+                (hinted, needed) = (hinted + hint, needed + until_free);
+            }
+        }
+    }
+    println!("{too_short} of {refusals} hints were too short; {hinted:.0} s were hinted, and {needed:.0} s needed");
+    assert!(refusals > 100 && 10 * too_short < refusals, "{too_short} of {refusals} hints were too short");
+    assert!(hinted < 1.75 * needed, "{hinted} s were hinted, and {needed} s needed");
+}

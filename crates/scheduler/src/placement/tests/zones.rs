@@ -61,7 +61,7 @@ impl Fleet {
                 fetched += 1;
             }
         }
-        self.placement.choose_homes(&self.workers, true, &self.config.tuning);
+        self.placement.choose_homes(&self.workers, None, &self.config.tuning);
         fetched
     }
 
@@ -193,7 +193,7 @@ fn a_newcomers_first_keys_are_its_share_of_the_homes_and_no_other_slice_moves() 
     fleet.plan();
     let first = BTreeSet::from_iter(fleet.placement.disks[newcomer.index()].to_fetch[..10].iter().copied());
     first.iter().for_each(|&slice| fleet.placement.on_key_held(newcomer, slice));
-    fleet.placement.choose_homes(&fleet.workers, true, &fleet.config.tuning);
+    fleet.placement.choose_homes(&fleet.workers, None, &fleet.config.tuning);
     let moved = (0..SLICES).filter(|&slice| fleet.placement.homes(0)[slice as usize] != before[slice as usize]);
     assert_eq!(BTreeSet::from_iter(moved), first);
     assert_eq!(fleet.placement.home_slices()[newcomer.index()].len(), 10);
