@@ -124,7 +124,7 @@ fn a_busy_worker_takes_nothing_however_fast() {
 fn a_worker_that_would_end_the_proof_late_gives_whole_slices_to_a_busy_one() {
     let uneven = || vec![Forecast { cores: 4, ..worker(&[0, 1, 2, 3, 4, 5]) }, worker(&[6])];
     assert_eq!(plan(uneven()), [(0, set(&ALL), 1), (1, set(&ALL), 1)]);
-    assert_eq!(plan_with(uneven(), |view| view.forecasts[0].doubts = 1), [], "a reply is in doubt");
+    assert_eq!(plan_with(uneven(), |view| view.forecasts[WorkerId(0)].doubts = 1), [], "a reply is in doubt");
     assert_eq!(plan_with(uneven(), |view| view.is_up_to_date = false), [], "the leader is behind");
 }
 
