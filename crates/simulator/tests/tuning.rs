@@ -259,7 +259,7 @@ fn probe_overdue_factor() {
     let paused = Fault::Pause { target: Target::Serving(3), length: seconds(10.0) };
     // On a crowded host hedging is held back, so only a probe can free a paused worker's tasks in time.
     let crowded = on(small(2), |it| it.cores = Some(4));
-    check(with(crowded, 1, 2.0, [paused]), |it| it.probe_overdue_factor = HUGE, last_wait, 1.05);
+    check_over(200, with(crowded, 1, 2.0, [paused]), |it| it.probe_overdue_factor = HUGE, last_wait, 1.05);
 }
 
 #[test]
