@@ -33,6 +33,15 @@ fn clusters_whose_workers_reply_for_groups() {
     assert!(failures.is_empty(), "`tutti-simulator replay SEED --streams --groups` shows each step of {failures:#?}");
 }
 
+/// The only coordinator cannot reach the archive from the middle of a proof on.
+#[test]
+fn a_proof_that_waits_for_minutes_to_be_published_keeps_the_byte_budget() {
+    let mut scenario = Scenario { coordinators: 1, ..Scenario::calm(0, 1, 1, Machines::SMALL, 1) };
+    let cut = Fault::CutLeader { length: Duration::from_secs(250) };
+    scenario.faults.push((When { batch: 0, after: Duration::from_millis(200) }, cut));
+    assert!(run(&scenario).unwrap().batches[0].wait > Duration::from_secs(250));
+}
+
 fn mayhem_with_crashing_checks(seed: u64) -> Scenario {
     Scenario { do_checks_crash: true, ..Scenario::mayhem(seed) }
 }

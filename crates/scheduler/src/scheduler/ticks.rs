@@ -143,10 +143,10 @@ impl Scheduler {
     pub(super) fn activity(&self) -> Activity {
         let of_sealed = if self.briefing.crowded > 0 { Activity::Crowded } else { Activity::Proving };
         let of_batches = self.queues.proving().map(|it| if it.is_open { Activity::Filling } else { of_sealed });
-        // An upload's byte budget counts from its start, even if no input is whole for a long time.
-        of_batches
-            .max()
-            .unwrap_or_else(|| if self.queues.has_open_batch() { Activity::Filling } else { Activity::Idle })
+        // A batch's byte budget counts from its upload's start, even if no input is whole for a long time. It lasts until
+        // the outcome is published, which waits for as long as the ledger is out of reach.
+        let is_waiting = || self.queues.has_open_batch() || self.queues.ended_jobs().next().is_some();
+        of_batches.max().unwrap_or_else(|| if is_waiting() { Activity::Filling } else { Activity::Idle })
     }
 
     /// Has the leader step aside if a saved batch waits for keys that workers can open, and it cannot. That costs every
