@@ -53,6 +53,10 @@ pub struct Record {
     pub terms: u32,
     /// Events given to a scheduler after the cluster was ready.
     pub events: u64,
+    /// The orders since then that only told a worker of the batches' order.
+    pub briefings: u64,
+    /// The forecasts that the last leader made.
+    pub forecasts: u64,
     /// The real time that they took. Nothing else here varies between runs of one scenario.
     pub scheduler_time: Duration,
     /// The virtual time that leaders were [charged](crate::Scenario::leader_costs) for them.

@@ -162,11 +162,6 @@ impl Slots {
         }
     }
 
-    /// A provider's fleet: 400,000 payments in each slot beside 120 smaller rollups, on 1,000 machines.
-    pub fn provider(circuit: Circuit) -> Slots {
-        Slots { rollups: 121, largest: 400_000.0 / 49_152.0, ..Slots::new(circuit, 1000) }
-    }
-
     /// The largest rollup's batches come first, so each one's place is its slot.
     pub fn scenario(&self, seed: u64, faults: Faults) -> Scenario {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);

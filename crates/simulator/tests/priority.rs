@@ -56,6 +56,20 @@ fn a_small_batch_passes_a_large_one_unless_its_deadline_is_longer_or_the_large_o
 }
 
 #[test]
+fn a_small_batch_that_has_time_to_wait_does_not_pass_a_large_one_that_has_little() {
+    let has_passed = |deadline_s, after| {
+        let settings = QueueSettings { deadline_s: Some(deadline_s), ..USUAL };
+        let mut scenario = queues(&[(settings, &[0.0]), (settings, &[after])]);
+        scenario.keys[1] = Keys { srs: 1, ..Keys::even(SLICES / 7) };
+        let record = run(&scenario).unwrap();
+        after + wait(&record, 1) < wait(&record, 0) - 2.0
+    };
+    assert!(!has_passed(14, 5.0));
+    assert!(has_passed(14, 1.0), "it is nearly as tight");
+    assert!(has_passed(22, 5.0), "the large one has time");
+}
+
+#[test]
 fn a_queue_has_one_due_batch_in_a_cadence_however_short_its_deadline() {
     let waits = waits(&queues(&[(URGENT, &[0.0; 6]), (USUAL, &[12.0])]));
     assert!(waits[6] < 1.1, "{waits:?}");

@@ -276,3 +276,14 @@ fn a_tiny_batch_passes_a_backlog_even_as_its_worker_is_lost() {
         assert!(waits.iter().all(|&wait| wait < 2.0), "{fault:?}: {waits:?}");
     }
 }
+
+#[test]
+fn small_batches_cost_the_leader_no_more_on_a_fleet_ten_times_as_large() {
+    let [small, large] = [40, 400].map(|workers| {
+        let batch = |queue| [Batch { queue, waits_for_last: true, ..Batch::default() }; 4];
+        let (queues, batches) = (vec![Queue::default(); 3], (0..3).flat_map(batch).collect());
+        run(&Scenario { queues, batches, ..Scenario::calm(0, 4, workers, Machines::FINE, 0) }).unwrap()
+    });
+    let counts = [(small.forecasts, large.forecasts), (small.briefings, large.briefings)];
+    assert!(counts.iter().all(|&(small, large)| small > 0 && large < 2 * small), "{counts:?}");
+}

@@ -207,7 +207,7 @@ impl Forecast {
         }
     }
 
-    fn is_full(&self) -> bool {
+    pub fn is_full(&self) -> bool {
         self.totals.wanted >= self.runs_max
     }
 

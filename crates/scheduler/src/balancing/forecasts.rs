@@ -24,6 +24,10 @@ impl<'a> Forecasts<'a> {
         self.own.iter().map(|&id| (id, &self[id]))
     }
 
+    pub fn is_own(&self, id: WorkerId) -> bool {
+        self.own.binary_search(&id).is_ok()
+    }
+
     /// Those of the whole fleet.
     pub fn all(&self) -> impl Iterator<Item = (WorkerId, &Forecast)> {
         (0..self.made.len() as u32).map(WorkerId).map(|id| (id, &self[id]))

@@ -41,6 +41,8 @@ const CROWDED_WORK_PRICE: f32 = 3.0;
 const MOVES_MAX: usize = 128;
 /// Of a late worker's runs, only this many are tried for one move: the last that anybody could take.
 const RUNS_TRIED_MAX: usize = 16;
+/// And only this many takers for each. On a large fleet, the keys of a small circuit have dozens of holders.
+const TAKERS_TRIED_MAX: usize = 8;
 
 /// One batch and its workers, as balancing sees them.
 pub(crate) struct View<'a> {
@@ -133,10 +135,11 @@ impl Planner<'_> {
     /// Gives out the tasks that nobody is asked for, and those of workers that do not answer.
     fn cover(&mut self) {
         let mut unasked = self.view.missing.clone();
-        let mut stranded = Vec::new();
+        let (mut stranded, mut is_begun) = (Vec::new(), vec![false; unasked.len()]);
         for (worker, forecast) in self.view.forecasts.own() {
             for run in &forecast.runs {
                 unasked[run.id.slice as usize] -= run.wanted | run.deferred;
+                is_begun[run.id.slice as usize] = true;
                 if !run.wanted.is_empty() && !forecast.availability.is_working() {
                     stranded.push((run.id.slice, run.wanted, Some(worker)));
                 }
@@ -144,8 +147,18 @@ impl Planner<'_> {
         }
         let unasked = (0..).zip(unasked).filter(|(_, tasks)| !tasks.is_empty());
         for (slice, tasks, from) in unasked.map(|(slice, tasks)| (slice, tasks, None)).chain(stranded) {
-            self.assign(slice, tasks, from, self.candidates(slice).collect());
+            let home =
+                self.view.homes[slice as usize].filter(|&it| !is_begun[slice as usize] && self.is_best(slice, it));
+            self.assign(slice, tasks, from, home.map_or_else(|| self.candidates(slice).collect(), |home| vec![home]));
         }
+    }
+
+    /// Whether no other holder could be a better choice than its home, for a slice that nobody has begun.
+    fn is_best(&self, slice: SliceId, home: WorkerId) -> bool {
+        let (view, forecast) = (&self.view, self.forecast(home));
+        let is_in_doubt = view.authors.is_some() || !view.slice_doubts.is_empty() || !view.unconfirmed.is_empty();
+        let is_ready = forecast.availability == Availability::Available && forecast.doubts == 0 && !forecast.is_full();
+        is_ready && !is_in_doubt && self.holders(slice).any(|holder| holder == home)
     }
 
     /// Gives the tasks of far workers to available ones, wherever one holds the key and is as trusted. So with those of
@@ -251,7 +264,7 @@ impl Planner<'_> {
             giver.runs.iter().filter(|run| !(run.wanted & view.due).is_empty() && takers(run).next().is_some());
         for run in Vec::from_iter(movable.rev().take(RUNS_TRIED_MAX)).into_iter().rev() {
             let slice = run.id.slice;
-            for to in takers(run) {
+            for to in takers(run).take(TAKERS_TRIED_MAX) {
                 let taker = self.forecast(to);
                 // A slow worker that has the slice in memory looks quicker than a stand-in that must build it first.
                 // If it took the slice back each time it ended a task, the stand-in would never finish building.
@@ -306,8 +319,8 @@ impl Planner<'_> {
         // A worker that was relieved of the slice while it was busy with another task will never begin on it.
         let is_tried = |it: &Run| !(it.wanted | it.done).is_empty();
         let is_trying = |forecast: &Forecast| forecast.run(slice).is_some_and(is_tried);
-        is_trying(taker)
-            || self.candidates(slice).filter(|&it| is_trying(self.forecast(it))).count() < UNBUILT_COPIES_MAX
+        let own = self.holders(slice).filter(|&it| self.view.forecasts.is_own(it)).map(|it| self.forecast(it));
+        is_trying(taker) || own.filter(|it| it.availability.is_working() && is_trying(it)).count() < UNBUILT_COPIES_MAX
     }
 
     fn make(&mut self, next: Move) {

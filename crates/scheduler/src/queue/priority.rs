@@ -11,6 +11,7 @@ use tutti_protocol::JobId;
 use super::Queue;
 use super::batch::Batch;
 use crate::key_sets::KeySets;
+use crate::workers::Workers;
 
 /// A batch loses its due time once it has taken this many times the work that a batch should.
 const OVERRUN_MAX: f32 = 1.5;
@@ -25,12 +26,17 @@ pub(crate) const LARGE_TIMES_MIN: f32 = 4.0;
 /// A batch is passed only by those that are due within this many of its deadlines after it. So none is held for ever.
 const PASSED_FOR_DEADLINES: u32 = 3;
 
+/// A batch is *tight* if it is forecast to end with less than this share of its deadline left. Forecasts assume perfect balance.
+const TIGHT_SHARE: f32 = 0.35;
+/// A small batch lets a tight one go first only if that leaves it this share of its deadline, and this much more than the other.
+const SPARE_SHARE: f32 = 0.2;
+
 /// A batch's place among those of all queues. The least goes first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Urgency {
     /// It holds its queue's reservation, and is due at this time.
     Due(Duration),
-    /// Its upload began at this time and is still open, and no batch ahead of it in its queue lacks a due time. Its
+    /// Its upload is still open and should end by this time, and no batch ahead of it in its queue lacks a due time. Its
     /// early work is a part of the queue's next reservation.
     Open(Duration),
     /// It is beyond what its queue has reserved. A background batch counts as such once it has waited a cadence, so
@@ -93,6 +99,8 @@ pub(super) struct Claim {
     deadline: Duration,
     /// All its work, in the points of an MSM.
     size: f32,
+    /// The time of one core for what is left of that.
+    pub work_left: Duration,
 }
 
 impl Claim {
@@ -103,16 +111,26 @@ impl Claim {
             && self.deadline <= ahead.deadline
             && self.due_at < ahead.due_at + ahead.deadline * PASSED_FOR_DEADLINES
     }
+
+    /// Whether it lets a batch that it could pass go first, since that one is tight. Both would then end by `ends_at`.
+    pub fn yields_to(self, ahead: Claim, ends_at: Duration) -> bool {
+        let is_tight = ends_at + ahead.deadline.mul_f32(TIGHT_SHARE) > ahead.due_at;
+        is_tight && ends_at.max(ahead.due_at) + self.deadline.mul_f32(SPARE_SHARE) <= self.due_at
+    }
 }
 
 impl Queue {
     /// The claim of the batch that holds the reservation, once that is being proven or is ready to be.
-    pub(super) fn claim(&self, sets: &KeySets) -> Option<Claim> {
+    pub(super) fn claim(&self, sets: &KeySets, workers: &Workers) -> Option<Claim> {
         let Holder { job, due_at, .. } = self.reservation.holder?;
         let batch = self.batches.iter().find(|batch| batch.job == job)?;
         let costs = sets.costs(batch.set)?;
-        let size = costs.batch(batch.slices(sets)?) * costs.workload.msm_points;
-        Some(Claim { job, due_at, deadline: self.settings.deadline.unwrap_or(self.settings.cadence), size })
+        let cost = costs.batch(batch.slices(sets)?);
+        let cost_left = (cost - batch.proving().map_or(0.0, |batch| batch.work)).max(0.0);
+        let work_left =
+            Duration::from_secs_f32(cost_left * workers.typical_pace(sets[batch.set].keys.srs).unwrap_or(0.0));
+        let deadline = self.settings.deadline.unwrap_or(self.settings.cadence);
+        Some(Claim { job, due_at, deadline, size: cost * costs.workload.msm_points, work_left })
     }
 
     /// Takes the due time from a batch that has ended or has overrun, and gives one to the oldest if a cadence has passed.
@@ -174,7 +192,9 @@ impl Queue {
             }
             _ if batch.is_open() && self.reservation.batches_wasted > BATCHES_WASTED_MAX => Urgency::Blocked(turn),
             Some(holder) if holder.job == batch.job => Urgency::Due(holder.due_at),
-            _ if has_deadline && batch.is_open() && is_next_to_reserve => Urgency::Open(batch.opened_at),
+            _ if has_deadline && batch.is_open() && is_next_to_reserve => {
+                Urgency::Open(batch.opened_at + self.settings.cadence)
+            }
             _ if has_deadline || has_waited_a_cadence => Urgency::Unreserved(turn),
             _ => Urgency::Background(turn),
         }

@@ -14,6 +14,7 @@ use crate::Config;
 use crate::event::Outbox;
 use crate::key_sets::KeySets;
 use crate::rounds::{Effect, ProvingBatch};
+use crate::workers::Workers;
 
 /// However large the batches are, so many may be in progress. That is enough to fill the gaps between their rounds.
 const BATCHES_AHEAD_MIN: usize = 8;
@@ -31,6 +32,8 @@ pub(crate) struct Queues {
     touched: Vec<usize>,
     /// The batches whose runs workers should keep, the most urgent first.
     order: Vec<JobId>,
+    /// The small batches that let a tight one go first. They have time, and so press on nobody.
+    pub yielding: BTreeSet<JobId>,
     /// The batches that were forgotten in the middle of their save, as their queue or their keys left the service. If
     /// those come back in time the save succeeds, so each keeps its place in the backlog until its save has ended.
     forgotten_saves: Vec<(QueueName, JobId)>,
@@ -198,36 +201,42 @@ impl Queues {
         self.touched = self.busy.iter().rev().copied().collect();
     }
 
-    /// Moves every queue on as far as it can go, and puts the batches in order. Batches start once the fleet's `cores`
-    /// are given.
-    pub fn advance(&mut self, cores: Option<u32>, sets: &KeySets, config: &Config, now: Duration, out: &mut Outbox) {
-        let (mut ranked, may_start) = (Vec::new(), cores.is_some());
+    /// Moves every queue on as far as it can go, and puts the batches in order. With `may_start`, batches start.
+    pub fn advance(
+        &mut self,
+        may_start: bool,
+        sets: &KeySets,
+        workers: &Workers,
+        config: &Config,
+        now: Duration,
+        out: &mut Outbox,
+    ) {
+        let (mut ranked, cores) = (Vec::new(), workers.usable_cores().max(1));
         for &index in &self.busy {
             let queue = &mut self.list[index];
             queue.advance(may_start, config.tuning.batches_at_once, sets, out);
             queue.publish(now, out);
             queue.renew_reservation(sets, self.overloaded_since, now);
-            let claim = queue.claim(sets);
+            let claim = queue.claim(sets, workers);
             ranked.extend(
                 queue.urgencies(may_start, now).map(|(urgency, job)| (urgency, job, claim.filter(|it| it.job == job))),
             );
         }
         ranked.sort_by_key(|&(urgency, ..)| urgency);
         let due = ranked.partition_point(|(urgency, ..)| matches!(urgency, Urgency::Due(_)));
-        for place in 1..due {
+        let mut ends_at = now;
+        self.yielding.clear();
+        for place in 0..due {
             let Some(own) = ranked[place].2 else { continue };
-            let is_passed =
-                |(.., ahead): &&(Urgency, JobId, Option<Claim>)| ahead.is_some_and(|ahead| own.passes(ahead));
-            let passed = ranked[..place].iter().rev().take_while(is_passed).count();
+            ends_at += own.work_left / cores;
+            let could_pass = ranked[..place].iter().rev().map_while(|it| it.2.filter(|&ahead| own.passes(ahead)));
+            let passed = could_pass.clone().take_while(|&ahead| !own.yields_to(ahead, ends_at)).count();
+            self.yielding.extend((passed < could_pass.count()).then_some(own.job));
             ranked[place - passed..=place].rotate_right(1);
         }
         self.order = ranked.into_iter().map(|(_, job, _)| job).collect();
         self.index_batches();
-        self.start_batches(
-            (cores.unwrap_or(0) as usize).saturating_mul(config.tuning.slices_ahead_per_core),
-            sets,
-            now,
-        );
+        self.start_batches((cores as usize).saturating_mul(config.tuning.slices_ahead_per_core), sets, now);
         let is_overloaded = self.busy().any(|queue| queue.is_overloaded(now));
         self.overloaded_since = is_overloaded.then(|| self.overloaded_since.unwrap_or(now));
     }

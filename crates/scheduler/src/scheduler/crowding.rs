@@ -21,10 +21,14 @@ impl Scheduler {
     /// How many of the most urgent batches have another pressing behind them.
     fn count_crowded(&self) -> usize {
         let jobs = BTreeSet::from_iter(self.queues.busy().flat_map(pressing).map(|batch| batch.job));
+        let jobs = &jobs - &self.queues.yielding;
         if !jobs.is_empty() && self.is_saturated() {
             self.briefing.batches.len().saturating_sub(1)
         } else if jobs.len() > 1 && self.do_batches_press() {
             self.briefing.batches.iter().rposition(|job| jobs.contains(job)).unwrap_or(0)
+        } else if self.queues.proving().all(|batch| batch.is_open) {
+            // No round waits for early work, so all that counts is how much of it gets done.
+            self.queues.proving().last().map_or(0, |last| self.assignments.place_of(last.job) as usize)
         } else {
             0
         }
@@ -53,9 +57,7 @@ impl Scheduler {
                 .deadline
                 .and(Some(costs.batch(slices as usize) * pace / queue.settings.cadence.as_secs_f32()))
         };
-        let usable = self.workers.live_ids().filter(|&id| !self.workers.is_in_slow_zone(id));
-        let cores: u32 = usable.map(|id| self.workers[id].cores).sum();
-        self.queues.iter().filter_map(cores_for).sum::<f32>() / cores.max(1) as f32
+        self.queues.iter().filter_map(cores_for).sum::<f32>() / self.workers.usable_cores().max(1) as f32
     }
 
     /// A slice of a crowded batch may get only one core, so the deadline must allow for that.

@@ -81,6 +81,11 @@ impl Workers {
         self.slow_zones.contains(&self[id].zone)
     }
 
+    /// The cores of the live workers, but for those in zones that are left out.
+    pub fn usable_cores(&self) -> u32 {
+        self.live_ids().filter(|&id| !self.is_in_slow_zone(id)).map(|id| self[id].cores).sum()
+    }
+
     /// Takes in the latest answers to probes. Returns whether any zone is slow enough to be weighed against its cores.
     pub fn time_zones(&mut self) -> bool {
         self.zones = self.zones_by_round_trip();

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use tutti_protocol::JobId;
+use tutti_protocol::{JobId, Order};
 use tutti_scheduler::{Action, Event};
 
 use super::World;
@@ -61,6 +61,12 @@ impl World<'_> {
 
     /// Keeps a leader busy for the time that an event and its actions take.
     pub(super) fn charge(&mut self, index: usize, is_tick: bool, actions: &[Action]) {
+        if self.client.has_begun {
+            let is_briefing =
+                |it: &&Action| matches!(it, Action::Send(_, Order::Batches(_) | Order::Crowded(_) | Order::Expect(_)));
+            self.referee.record.briefings += actions.iter().filter(is_briefing).count() as u64;
+            self.referee.record.forecasts = self.leading(index).scheduler.forecasts_made();
+        }
         let (Some(LeaderCosts { event, action, tick_per_slice, .. }), now) = (self.scenario.leader_costs, self.now)
         else {
             return;

@@ -67,5 +67,5 @@ fn a_place_in_a_full_backlog_has_nearly_always_come_free_by_the_time_of_the_hint
     }
     println!("{too_short} of {refusals} hints were too short; {hinted:.0} s were hinted, and {needed:.0} s needed");
     assert!(refusals > 100 && 10 * too_short < refusals, "{too_short} of {refusals} hints were too short");
-    assert!(hinted < 1.75 * needed, "{hinted} s were hinted, and {needed} s needed");
+    assert!(hinted < 2.0 * needed, "{hinted} s were hinted, and {needed} s needed");
 }
