@@ -9,7 +9,7 @@ use tutti_records::{Change, QueueName};
 
 use super::Queue;
 use super::batch::Batch;
-use super::priority::{Claim, Urgency};
+use super::priority::Urgency;
 use crate::Config;
 use crate::event::Outbox;
 use crate::key_sets::KeySets;
