@@ -109,7 +109,7 @@ impl Default for Tuning {
             tick_gap_tasks: 0.25,
             overdue_growth: 3.0,
             level_margin: 0.08,
-            crowded_load: 1.05,
+            crowded_load: 0.97,
 
             ungrouped_slices_max: 16,
             group_slices_max: 16,

@@ -96,6 +96,7 @@ struct Holder {
 pub(super) struct Claim {
     pub job: JobId,
     due_at: Duration,
+    sealed_at: Duration,
     deadline: Duration,
     /// All its work, in the points of an MSM.
     size: f32,
@@ -115,7 +116,9 @@ impl Claim {
     /// Whether it lets a batch that it could pass go first, since that one is tight. Both would then end by `ends_at`.
     pub fn yields_to(self, ahead: Claim, ends_at: Duration) -> bool {
         let is_tight = ends_at + ahead.deadline.mul_f32(TIGHT_SHARE) > ahead.due_at;
-        is_tight && ends_at.max(ahead.due_at) + self.deadline.mul_f32(SPARE_SHARE) <= self.due_at
+        // A batch that will be late anyway must not make others late too.
+        let is_lost = ends_at > ahead.sealed_at + ahead.deadline;
+        is_tight && !is_lost && ends_at.max(ahead.due_at) + self.deadline.mul_f32(SPARE_SHARE) <= self.due_at
     }
 }
 
@@ -130,7 +133,14 @@ impl Queue {
         let work_left =
             Duration::from_secs_f32(cost_left * workers.typical_pace(sets[batch.set].keys.srs).unwrap_or(0.0));
         let deadline = self.settings.deadline.unwrap_or(self.settings.cadence);
-        Some(Claim { job, due_at, deadline, size: cost * costs.workload.msm_points, work_left })
+        Some(Claim {
+            job,
+            due_at,
+            sealed_at: batch.sealed_at?,
+            deadline,
+            size: cost * costs.workload.msm_points,
+            work_left,
+        })
     }
 
     /// Takes the due time from a batch that has ended or has overrun, and gives one to the oldest if a cadence has passed.
