@@ -7,7 +7,8 @@ use crate::batch::{Batch, BodyRef, UploadId};
 use crate::change::Change;
 use crate::edit::{Edit, Imported, Restore};
 use crate::queue::{QueueName, QueueRecord, Standing};
-use crate::state::{Queue, State, Uploads};
+use crate::queues::Queue;
+use crate::state::{State, Uploads};
 use crate::tip::{FIRST_KEYS_CHAIN, Tip};
 
 /// Brings the state forward by one edit, and returns what a leader's scheduler must hear of that.

@@ -2,7 +2,8 @@
 
 use crate::batch::{Batch, Fingerprint};
 use crate::earlier::Earlier;
-use crate::state::{Queue, State};
+use crate::queues::Queue;
+use crate::state::State;
 use crate::tip::Tip;
 use crate::{BatchId, Digest, request_digest};
 
