@@ -2,6 +2,7 @@
 
 mod error;
 mod pack;
+mod saving;
 
 use std::fs;
 use std::path::{Path, PathBuf};

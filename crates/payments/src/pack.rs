@@ -1,6 +1,7 @@
 //! The packer: from signed payments to a batch, a section at a time.
 
 use std::collections::BTreeMap;
+use std::sync::mpsc::Sender;
 
 use ark_ff::PrimeField;
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use tutti_circuit::batch::{Word, to_word};
 
 use crate::batch::{Notes, SECTION_PAYMENTS_MAX, Section, Writer, play};
 use crate::blobs::OpenBlobs;
+use crate::cut::memory;
 use crate::gadgets::{Checked, slot_step};
 use crate::overlay::Overlay;
 use crate::record::RECORDS_MAX;
@@ -24,6 +26,9 @@ const SMALL_BATCH_PAYMENTS_MAX: usize = 4096;
 /// A larger batch, or one whose size is not known, is taken to be for slices of 2^18 rows. Those sections line up with
 /// slices of 2^19 to 2^21 rows too.
 const ROWS_LOG2_DEFAULT: u32 = 18;
+
+/// The notes of so many sections are made while the last so many are written out.
+const SECTIONS_AT_ONCE: usize = 16;
 
 /// How to pack.
 #[derive(Clone, Copy, Debug, Default)]
@@ -103,6 +108,11 @@ pub enum PackError {
     BridgeFull,
     #[error("there are {count} accounts, and the tree has room for 2^{DEPTH}")]
     TooManyAccounts { count: usize },
+}
+
+enum Signatures {
+    Unknown,
+    Good,
 }
 
 /// The leaves that one section names, by index: each as it is before that section, and after.
@@ -188,21 +198,20 @@ impl<R: Packable> Packer<'_, R> {
 
     /// [`Packer::push`] for many payments, on all cores. After an error, none of them is in the batch.
     pub fn extend(&mut self, payments: &[R::Operation]) -> Result<(), PackError> {
-        if payments.len() > self.room() {
-            let slots = u64::from(self.slots()) + payments.len() as u64;
-            return Err(PackError::Full { slots, capacity: self.slots_max });
-        }
-        self.state.read_ahead(payments);
-        let payments = self.check(payments)?;
-        self.extend_as_they_are(&payments);
-        Ok(())
+        self.check(payments, Signatures::Unknown).map(|payments| self.extend_as_they_are(&payments))
+    }
+
+    /// [`Packer::extend`] for payments that have passed [`Overlay::check_signatures`]. It checks all but their signatures,
+    /// and a wrong one fails the batch in the cluster.
+    pub fn extend_signed(&mut self, payments: &[R::Operation]) -> Result<(), PackError> {
+        self.check(payments, Signatures::Good).map(|payments| self.extend_as_they_are(&payments))
     }
 
     /// Adds padding until this many slots are filled, or all that the key has.
     pub fn pad_to(&mut self, slots: u32) {
         let padding = slots.min(self.slots_max).saturating_sub(self.slots());
         if padding > 0 {
-            self.write(self.pending.len());
+            self.write(self.pending.len(), None);
             self.writer.put_padding(padding);
             self.written += padding;
             self.padding += padding;
@@ -240,8 +249,24 @@ impl<R: Packable> Packer<'_, R> {
     }
 
     /// [`Packer::finish`], and the batch's blobs. Save those before you send the bytes.
-    pub fn seal(mut self) -> Sealed<R::Field> {
-        self.write_beside(self.pending.len(), OpenBlobs::commit_all);
+    pub fn seal(self) -> Sealed<R::Field> {
+        self.seal_telling(None)
+    }
+
+    /// [`Packer::extend`] and [`Packer::seal`]. Unless there are no payments, `early` gets the state at the batch's end
+    /// as soon as that is known, which is about halfway.
+    pub(crate) fn seal_with(
+        mut self,
+        payments: &[R::Operation],
+        early: Option<Sender<State<R>>>,
+    ) -> Result<Sealed<R::Field>, PackError> {
+        let payments = self.check(payments, Signatures::Unknown)?;
+        self.add(&payments);
+        Ok(self.seal_telling(early))
+    }
+
+    fn seal_telling(mut self, early: Option<Sender<State<R>>>) -> Sealed<R::Field> {
+        self.write_beside(self.pending.len(), OpenBlobs::commit_all, early);
         let checkpoint = self.state.checkpoint();
         let payments_hashes = [self.first.payments_hash, checkpoint.payments_hash].map(to_word);
         let bridge = R::HAS_BRIDGE.then(|| Bridge { root: to_word(checkpoint.root), list: self.bridge_list.clone() });
@@ -257,7 +282,12 @@ impl<R: Packable> Packer<'_, R> {
     }
 
     /// Completes the payments, and finds the first that is invalid, unless the packer is unchecked.
-    fn check(&self, payments: &[R::Operation]) -> Result<Vec<R::Operation>, PackError> {
+    fn check(&self, payments: &[R::Operation], signatures: Signatures) -> Result<Vec<R::Operation>, PackError> {
+        if payments.len() > self.room() {
+            let slots = u64::from(self.slots()) + payments.len() as u64;
+            return Err(PackError::Full { slots, capacity: self.slots_max });
+        }
+        self.state.read_ahead(payments);
         let mut overlay = Overlay::new(self.state);
         self.pending.iter().for_each(|payment| overlay.apply(payment));
         let (mut funded, mut unfunded) = (Vec::with_capacity(payments.len()), None);
@@ -273,7 +303,10 @@ impl<R: Packable> Packer<'_, R> {
             overlay.apply(&payment);
         }
         if !self.unchecked {
-            let verdicts = R::verify_all(self.state.domain, &funded);
+            let verdicts = match signatures {
+                Signatures::Unknown => R::verify_all(self.state.domain, &funded),
+                Signatures::Good => Vec::new(),
+            };
             let unsigned = verdicts.into_iter().enumerate().find_map(|(index, verdict)| Some((index, verdict.err()?)));
             if let Some((index, why)) = unsigned.or(unfunded) {
                 return Err(PackError::Invalid { index: self.payments() + index, why });
@@ -293,13 +326,17 @@ impl<R: Packable> Packer<'_, R> {
 
     /// Adds payments without checking anything, and writes each section that they fill.
     pub(crate) fn extend_as_they_are(&mut self, payments: &[R::Operation]) {
+        self.add(payments);
+        let unfilled = if self.room() == 0 { 0 } else { self.slots() % self.per_section() };
+        self.write_beside(self.pending.len().saturating_sub(unfilled as usize), OpenBlobs::commit_full, None);
+    }
+
+    fn add(&mut self, payments: &[R::Operation]) {
         self.pending.extend(payments);
         self.bridge_list.extend(payments.iter().filter_map(R::bridge_words).map(|words| words.map(to_word)));
         if let Some(blobs) = &mut self.blobs {
             blobs.records.extend(payments.iter().map(R::record));
         }
-        let unfilled = if self.room() == 0 { 0 } else { self.slots() % self.per_section() };
-        self.write_beside(self.pending.len().saturating_sub(unfilled as usize), OpenBlobs::commit_full);
     }
 
     /// After each section that is written, how many slots are filled, and how long the batch is.
@@ -308,9 +345,9 @@ impl<R: Packable> Packer<'_, R> {
     }
 
     /// [`Packer::write`], while another thread may `commit` to blobs.
-    fn write_beside(&mut self, count: usize, commit: fn(&mut OpenBlobs)) {
+    fn write_beside(&mut self, count: usize, commit: fn(&mut OpenBlobs), early: Option<Sender<State<R>>>) {
         let mut blobs = self.blobs.take();
-        rayon::join(|| self.write(count), || blobs.as_mut().map(commit));
+        rayon::join(|| self.write(count, early), || blobs.as_mut().map(commit));
         self.blobs = blobs;
     }
 
@@ -322,7 +359,7 @@ impl<R: Packable> Packer<'_, R> {
     ///
     /// In the tree's history, each payment takes two ticks. All of a section happens at its last, so a node is hashed once
     /// for each section that changes it, not once for each payment. Only below a cut does each tick count.
-    fn write(&mut self, count: usize) {
+    fn write(&mut self, count: usize, early: Option<Sender<State<R>>>) {
         if count == 0 {
             return;
         }
@@ -341,6 +378,17 @@ impl<R: Packable> Packer<'_, R> {
         runs.iter().enumerate().for_each(|(k, payments)| times.push(times[k] + 2 * payments.len() as u32));
         let (history, payments_hashes) =
             rayon::join(|| state.history(&payments, &touched, &times, cut), || state.payments_hashes(&runs));
+        let advance = |state: &mut State<R>| {
+            state.advance(&leaves, &history);
+            state.set_end(tally, payments_hashes[runs.len()]);
+        };
+        // The sections still need the tree as it was.
+        let end = early.map(|early| {
+            let mut end = state.clone();
+            advance(&mut end);
+            let _ = early.send(end.clone());
+            end
+        });
         let node = |place, time| history.node(place, time).unwrap_or_else(|| state.tree.node(place));
         let sections = runs.par_iter().zip(&touched).enumerate().map(|(k, (payments, touched))| {
             let named = Section::<R>::named(payments);
@@ -362,22 +410,52 @@ impl<R: Packable> Packer<'_, R> {
             }
         });
         let sections: Vec<_> = sections.collect();
-        let notes = self.notes.as_mut().map(|notes| notes.before_sections(&sections, node));
-        let mut notes = notes.into_iter().flatten();
+        let values = cut.map_or(Vec::new(), |cut| {
+            let of_section = |(k, payments): (usize, &&[R::Operation])| {
+                let start = times[k];
+                memory::values::<R>(cut, payments, move |place, time| node(place, start + time)).collect::<Vec<_>>()
+            };
+            runs.par_iter().enumerate().map(of_section).collect()
+        });
         let ends =
             (1..=runs.len()).map(|k| Checkpoint { root: node(ROOT, times[k]), payments_hash: payments_hashes[k] });
         let ends = Vec::from_iter(ends);
-        let put_sections = || {
-            for (section, end) in sections.into_iter().zip(ends) {
+        let put = || put_sections(&mut self.writer, self.notes.as_mut(), &sections, &values, &ends);
+        rayon::join(put, || match end {
+            Some(end) => *self.state = end,
+            None => advance(self.state),
+        });
+        self.written += count as u32;
+    }
+}
+
+/// Writes each section, with its note and its end. A note's hashes form a chain, and the writer's table of words is
+/// one thread's too, so the two work side by side. `values` are each section's [`memory::values`], if there are notes.
+fn put_sections<R: Packable>(
+    writer: &mut Writer<R>,
+    mut notes: Option<&mut Notes<R>>,
+    sections: &[Section<R>],
+    values: &[Vec<[R::Field; 2]>],
+    ends: &[Checkpoint<R::Field>],
+) {
+    let cut = notes.as_deref().map(Notes::cut);
+    let mut notes_from = |first: usize| {
+        let some = first..sections.len().min(first + SECTIONS_AT_ONCE);
+        let notes = notes.as_mut().filter(|_| !some.is_empty());
+        notes.map_or(Vec::new(), |notes| notes.before_sections(&sections[some.clone()], values[some].concat()))
+    };
+    let mut next = notes_from(0);
+    for first in (0..sections.len()).step_by(SECTIONS_AT_ONCE) {
+        let mut notes = next.into_iter();
+        let put = || {
+            for (section, &end) in sections.iter().zip(ends).skip(first).take(SECTIONS_AT_ONCE) {
                 if let Some((cut, words)) = cut.zip(notes.next()) {
-                    self.writer.put_note(cut, words);
+                    writer.put_note(cut, words);
                 }
-                self.writer.put_section(&section, end);
+                writer.put_section(section, end);
             }
         };
-        rayon::join(put_sections, || self.state.advance(&leaves, &history));
-        self.written += count as u32;
-        self.state.set_end(tally, payments_hashes[runs.len()]);
+        (next, ()) = rayon::join(|| notes_from(first + SECTIONS_AT_ONCE), put);
     }
 }
 

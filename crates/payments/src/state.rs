@@ -189,16 +189,31 @@ impl<R: Packable> State<R> {
     /// hold its [`StateFile`](crate::StateFile) from before the load.
     pub fn save(&self, path: &Path, before: &Snapshot) -> Result<(), FileError> {
         UndoLog::of_rules::<R>(path).record(before, self)?;
-        self.write(path)
+        self.write_once(path, before.state(), || true)
     }
 
     /// [`State::save`], with no record.
     pub(crate) fn write(&self, path: &Path) -> Result<(), FileError> {
+        self.write_once(path, None, || true)
+    }
+
+    /// [`State::write`], which does most of its work before it asks `may_commit`, and leaves the old state if that says no.
+    /// If the file holds the state `likely`, its tiles need not be read to learn which differ.
+    pub(crate) fn write_once(
+        &self,
+        path: &Path,
+        likely: Option<&Self>,
+        may_commit: impl FnOnce() -> bool,
+    ) -> Result<(), FileError> {
         if is_written_afresh(path)? {
-            return self.write_afresh(path);
+            return if may_commit() { self.write_afresh(path) } else { Ok(()) };
         }
         let head = |state: &Self| (state.domain, state.tally, state.checkpoint());
-        if head(&Self::open(path)?) == head(self) { self.check() } else { store::update(path, self) }
+        if head(&Self::open(path)?) == head(self) {
+            self.check()
+        } else {
+            store::update(path, self, likely, may_commit)
+        }
     }
 
     /// Writes a new file in the place of whatever is at `path`.

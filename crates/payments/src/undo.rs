@@ -56,6 +56,13 @@ pub struct Snapshot {
     state: Box<dyn Any + Send + Sync>,
 }
 
+impl Snapshot {
+    /// `None` if it is of another circuit or curve.
+    pub(crate) fn state<R: Packable>(&self) -> Option<&State<R>> {
+        self.state.downcast_ref()
+    }
+}
+
 impl<R: Packable> State<R> {
     /// Take one before packing, for [`State::save`].
     pub fn snapshot(&self) -> Snapshot {
@@ -164,7 +171,7 @@ impl UndoLog {
     /// # Panics
     /// If the snapshot or the log is of another circuit or curve.
     pub fn record<R: Packable>(&self, before: &Snapshot, state: &State<R>) -> Result<(), FileError> {
-        let old = before.state.downcast_ref().filter(|_| self.has_bridge == R::HAS_BRIDGE);
+        let old = before.state().filter(|_| self.has_bridge == R::HAS_BRIDGE);
         let (old, after) = (old.expect("the snapshot and the log are of the state's kind"), state.checkpoint_words());
         if after == before.checkpoint {
             return state.check();

@@ -7,6 +7,7 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 use tutti_client::{BatchWriter, Client, Error, Rewind, Submitted};
@@ -15,7 +16,9 @@ use tutti_payments::{Blobs, Packable, Packing, Sealed, Snapshot, State, UndoLog,
 use crate::cluster::Cluster;
 use crate::folder::{Folder, OpenBlock};
 
-const POLL_PERIOD: Duration = Duration::from_millis(20);
+const POLL_PERIOD: Duration = Duration::from_millis(5);
+/// Payments are packed together for so long, since many at once cost less each. The block's close cuts that short.
+const GATHERING_TIME: Duration = Duration::from_millis(100);
 
 /// One block, and how its batch is to be submitted.
 pub struct Filling<R> {
@@ -68,10 +71,13 @@ impl<R: Packable> Filling<R> {
         }
         let Submitted { batch_id, attempts, .. } = answer?;
         // Only now, so as not to hold the seal up. After a crash the block is packed again.
-        state.save(&self.folder.state(), &before)?;
-        if let Some(blobs) = &blobs {
-            blobs.save_openings(&self.folder.blobs(self.block))?;
-        }
+        let save_blobs = || {
+            let path = self.folder.blobs(self.block);
+            let Some(blobs) = &blobs else { return self.folder.delete_blobs(self.block) };
+            Ok(blobs.save(&path).and_then(|()| blobs.save_openings(&path))?)
+        };
+        let (saved, saved_blobs) = rayon::join(|| state.save(&self.folder.state(), &before), save_blobs);
+        saved_blobs.and(saved.map_err(Into::into))?;
         info!(block = self.block, batch_id, attempts, "saved");
         Ok(Saved { batch_id, state, point: blobs.as_ref().map(Blobs::point) })
     }
@@ -82,11 +88,13 @@ impl<R: Packable> Filling<R> {
         let mut packer = state.packer(self.packing);
         info!(block = self.block, "open");
         loop {
+            let gathered = Instant::now() + GATHERING_TIME;
             let Some((payments, is_closed)) = open.read::<R>()? else {
                 warn!(block = self.block, "it was closed with other contents than it had, so it will be sent whole");
                 return Ok(None);
             };
-            packer.extend(&payments)?;
+            // A mempool that hears of seals is this program's own, and has checked the signatures a moment ago.
+            if self.seals.is_some() { packer.extend_signed(&payments) } else { packer.extend(&payments) }?;
             if is_closed {
                 break;
             }
@@ -95,7 +103,7 @@ impl<R: Packable> Filling<R> {
                 upload.await??;
                 bail!("the cluster answered before the seal; check that --url is a Tutti coordinator's");
             }
-            tokio::time::sleep(POLL_PERIOD).await;
+            let _ = tokio::time::timeout_at(gathered, self.closed()).await;
         }
         let blobs = self.seal(packer.seal(), before, state, writer)?;
         Ok(Some(Sent { upload, blobs }))
@@ -103,15 +111,19 @@ impl<R: Packable> Filling<R> {
 
     /// Packs the whole block at once.
     async fn pack_closed(&self, before: &Snapshot, state: &mut State<R>) -> Result<Sent> {
-        while !self.folder.block(self.block).exists() {
-            tokio::time::sleep(POLL_PERIOD).await;
-        }
+        self.closed().await;
         let payments = read_operations::<R>(&self.folder.block(self.block))?;
         let mut packer = state.packer(self.packing);
         packer.extend(&payments)?;
         let (writer, upload) = self.open_batch();
         let blobs = self.seal(packer.seal(), before, state, writer)?;
         Ok(Sent { upload, blobs })
+    }
+
+    async fn closed(&self) {
+        while !self.folder.block(self.block).exists() {
+            tokio::time::sleep(POLL_PERIOD).await;
+        }
     }
 
     /// Ends the batch's body, once its blobs and its end are saved.
@@ -122,15 +134,16 @@ impl<R: Packable> Filling<R> {
         after: &State<R>,
         mut writer: BatchWriter,
     ) -> Result<Option<Blobs>> {
-        if let Some(blobs) = &sealed.blobs {
-            blobs.keep(&self.folder.state())?; // After a reorg, another block takes this number.
-            blobs.save(&self.folder.blobs(self.block))?;
-        } else {
-            self.folder.delete_blobs(self.block)?;
-        }
+        let (keep, list) = (
+            // After a reorg, another block takes this number.
+            || sealed.blobs.as_ref().map(|blobs| blobs.keep(&self.folder.state())).transpose(),
+            || self.folder.sealed().add(&self.cluster, self.batch_id, self.packing.blobs),
+        );
         // By this record the sequencer knows the proof for its own, even if the answer to the seal never comes.
-        UndoLog::of_rules::<R>(&self.folder.state()).record(before, after)?;
-        self.folder.sealed().add(&self.cluster, self.batch_id, self.packing.blobs)?;
+        let record = || UndoLog::of_rules::<R>(&self.folder.state()).record(before, after);
+        let (recorded, (kept, listed)) = rayon::join(record, || rayon::join(keep, list));
+        recorded.and(kept)?;
+        listed?;
         if let Some(seals) = &self.seals {
             seals.send((self.block, after.clone())).ok().context("the mempool has stopped")?;
         }

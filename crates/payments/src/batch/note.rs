@@ -15,7 +15,7 @@ use tutti_circuit::BatchError;
 use tutti_circuit::batch::{Reader, WORD_BYTES};
 
 use super::Section;
-use crate::cut::memory::{self, Access, Memory};
+use crate::cut::memory::{Access, Memory};
 use crate::tree::Place;
 use crate::{Cut, Rules};
 
@@ -50,16 +50,11 @@ impl<R: Rules> Notes<R> {
         self.memory.cut
     }
 
-    /// Those of some sections. `node` gives the tree at each time from their start.
-    pub fn before_sections(
-        &mut self,
-        sections: &[Section<R>],
-        node: impl Fn(Place, u32) -> R::Field,
-    ) -> Vec<Vec<R::Field>> {
+    /// Those of some sections, given the [values](crate::cut::memory::values) of all their accesses.
+    pub fn before_sections(&mut self, sections: &[Section<R>], values: Vec<[R::Field; 2]>) -> Vec<Vec<R::Field>> {
         let moves = sections.par_iter().flat_map_iter(Section::moves).collect::<Vec<_>>();
-        let payments = Vec::from_iter(moves.iter().map(|played| played.operation));
         let mut time = self.memory.clock.time;
-        let (accesses, clocks) = self.memory.play(&moves, memory::values::<R>(self.cut(), &payments, node));
+        let (accesses, clocks) = self.memory.play(&moves, values.into_iter());
         let mut done = 0;
         let words = |section: &Section<R>| {
             let own = done..done + section.payments.len();

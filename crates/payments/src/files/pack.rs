@@ -8,6 +8,7 @@ use bytes::Bytes;
 use tutti_circuit::batch::{Word, to_word};
 use tutti_files::{Access, Draft, Ending, Sink, Transaction};
 
+use super::saving::Saving;
 use super::{AnyState, FileError, NO_DOMAIN, create_folder, json_error, not_payments, open_rollup, read};
 use crate::genesis::Purpose;
 use crate::pipe::Arrivals;
@@ -111,16 +112,15 @@ fn pack<R: Packable>(
     // A file that is there already keeps the mode that its owner gave it.
     let access = if batch_file.is_some_and(Path::exists) { Access::Usual } else { Access::Private };
     let mut out = Transaction::begin(out, &inputs, access)?;
-    let keeps_payments = !matches!(payments, Source::File(_)) && !packing.unchecked;
     let room = packing.slots_max() as usize;
-    let (arrivals, packing): (Box<dyn Iterator<Item = _>>, _) = match payments {
+    let (input, packing) = match payments {
         Source::File(path) => {
             let payments = json::parse_batch::<R>(&read(path)?).map_err(json_error(path))?;
             let packing = packing.for_payments::<R>(payments.len());
-            (Box::new([Ok(payments)].into_iter()), packing)
+            (Input::Whole(payments), packing)
         }
-        Source::Pipe(pipe) => (Box::new(Arrivals::<R>::new(pipe, Ending::Closed, room)), packing),
-        Source::MarkedPipe(pipe) => (Box::new(Arrivals::<R>::new(pipe, Ending::Marked, room)), packing),
+        Source::Pipe(pipe) => (Input::Piped(Arrivals::<R>::new(pipe, Ending::Closed, room)), packing),
+        Source::MarkedPipe(pipe) => (Input::Piped(Arrivals::<R>::new(pipe, Ending::Marked, room)), packing),
     };
     admit(&state.packer(packing).finish()).map_err(FileError::WouldBeRefused)?;
     if packing.blobs {
@@ -132,10 +132,20 @@ fn pack<R: Packable>(
     }
     let (before, first) = (state.snapshot(), state.checkpoint());
 
+    let saving = (!packing.unchecked).then(|| Saving::start(files.state, state.clone()));
+
     let mut packer = state.packer(packing);
     // The header opens the upload, so it does not wait for a payment.
     out.write(&packer.take())?;
-    let filled = fill(packer, arrivals, &mut out, keeps_payments.then_some(&log));
+    let filled = match input {
+        Input::Whole(payments) => {
+            let sealed = packer.seal_with(&payments, saving.as_ref().map(Saving::early)).map_err(explain::<R>);
+            let fees = payments.iter().map(R::fee).sum();
+            sealed.map(|sealed| Filled { payments: payments.len(), fees, draft: None, sealed })
+        }
+        // Here the state is saved after the seal, which somebody is waiting for.
+        Input::Piped(arrivals) => fill(packer, arrivals, &mut out, (!packing.unchecked).then_some(&log)),
+    };
     // An account that could not be read makes a payment look invalid.
     let Filled { payments, fees, draft, sealed: Sealed { bytes: end, checkpoint: last, blobs } } =
         state.check().and(filled)?;
@@ -148,12 +158,10 @@ fn pack<R: Packable>(
     let (kept, (blobs, recorded)) = rayon::join(keep, || rayon::join(save_blobs, record));
     let (kept, blobs, ()) = (kept.transpose()?, blobs.transpose()?, recorded?);
     let batch = out.seal(&end)?;
-    let save_state = || {
-        let saved = (!packing.unchecked).then(|| state.write(files.state).map(|()| log.forget_genesis()));
-        saved.transpose().map_err(|error| FileError::StateBehind { error: error.into(), circuit: R::KIND })
-    };
-    let open_blobs = || blobs.as_ref().map(|(path, blobs)| blobs.save_openings(path)).transpose();
-    let (saved, opened) = rayon::join(save_state, open_blobs);
+    let saving = saving.inspect(|saving| saving.commit(&state));
+    let opened = blobs.as_ref().map(|(path, blobs)| blobs.save_openings(path)).transpose();
+    let saved = saving.map(|saving| saving.wait().map(|()| log.forget_genesis())).transpose();
+    let saved = saved.map_err(|error| FileError::StateBehind { error: error.into(), circuit: R::KIND });
     saved.and(opened.map_err(|error| FileError::NoOpenings { error: error.into(), circuit: R::KIND }))?;
     let mut public_inputs: Vec<_> = batch::public_inputs(first, last).into_iter().map(to_word).collect();
     if let Some((_, blobs)) = &blobs {
@@ -169,6 +177,11 @@ fn pack<R: Packable>(
     Ok(Packed { payments, bytes: batch.len(), public_inputs, blobs, kept })
 }
 
+enum Input<R: Packable> {
+    Whole(Vec<R::Operation>),
+    Piped(Arrivals<R>),
+}
+
 /// A batch whose end has not been sent.
 struct Filled<F> {
     payments: usize,
@@ -180,7 +193,7 @@ struct Filled<F> {
 /// Packs and sends payments as they arrive. Meanwhile, another thread writes them to a draft in `log`, if that is given.
 fn fill<R: Packable>(
     mut packer: Packer<R>,
-    arrivals: impl Iterator<Item = serde_json::Result<Vec<R::Operation>>>,
+    arrivals: Arrivals<R>,
     out: &mut Transaction,
     log: Option<&UndoLog>,
 ) -> Result<Filled<R::Field>, FileError> {

@@ -150,7 +150,9 @@ pub(super) fn create<R: Rules>(path: &Path, state: &State<R>) -> Result<(), File
     let fill = |file: &File| {
         let write = || {
             let database = builder().create_with_backend(FileBackend::new(file.try_clone()?))?;
-            commit(database.begin_write()?, &Tree::empty(), state)?;
+            let transaction = database.begin_write()?;
+            put(&transaction, &Tree::empty(), state)?;
+            transaction.commit()?;
             Ok(database.close()?)
         };
         guarded(write).map_err(io_error)
@@ -160,8 +162,13 @@ pub(super) fn create<R: Rules>(path: &Path, state: &State<R>) -> Result<(), File
     written.map_err(|error| FileError::Write { path: path.into(), error })
 }
 
-/// Takes a file that holds a state of the same kind to `state`, from wherever it is.
-pub(super) fn update<R: Rules>(path: &Path, state: &State<R>) -> Result<(), FileError> {
+/// Takes a file that holds a state of the same kind to `state`, from wherever it is. [`State::write_once`] has the rest.
+pub(super) fn update<R: Rules>(
+    path: &Path,
+    state: &State<R>,
+    likely: Option<&State<R>>,
+    may_commit: impl FnOnce() -> bool,
+) -> Result<(), FileError> {
     let write_error = |error| match error {
         redb::Error::Corrupted(_) => FileError::Damaged(path.into()),
         redb::Error::Io(error) if error.kind() == ErrorKind::InvalidData => FileError::Damaged(path.into()),
@@ -171,12 +178,16 @@ pub(super) fn update<R: Rules>(path: &Path, state: &State<R>) -> Result<(), File
     // No other save can come between this and the commit.
     let transaction = guarded(|| Ok(database.begin_write()?)).map_err(write_error)?;
     let old = Opened::new(path)?.into_state::<R>()?;
-    let written = guarded(|| commit(transaction, &old.tree, state));
+    let old = likely.filter(|likely| likely.checkpoint() == old.checkpoint()).unwrap_or(&old);
+    let written = guarded(|| {
+        put(&transaction, &old.tree, state)?;
+        Ok(if may_commit() { transaction.commit()? } else { transaction.abort()? })
+    });
     old.check().and(state.check())?;
     written.map_err(write_error)
 }
 
-fn commit<R: Rules>(transaction: WriteTransaction, old: &Tree<R>, state: &State<R>) -> Result<(), redb::Error> {
+fn put<R: Rules>(transaction: &WriteTransaction, old: &Tree<R>, state: &State<R>) -> Result<(), redb::Error> {
     let tree = &state.tree;
     let mut unlike = tree.tiles_unlike(old);
     unlike.sort();
@@ -195,10 +206,7 @@ fn commit<R: Rules>(transaction: WriteTransaction, old: &Tree<R>, state: &State<
         end.close()?;
     }
     transaction.open_table(HEAD)?.insert((), &head(state)[..])?;
-    if old.check().and(tree.check()).is_err() {
-        return Err(damaged());
-    }
-    Ok(transaction.commit()?)
+    old.check().and(tree.check()).map_err(|_| damaged())
 }
 
 /// Gives `put` each tile's key, and its bytes unless it is empty. Other threads encode the tiles that come next.
