@@ -1,12 +1,13 @@
 //! What the sequencer reads of contracts/Rollup.sol. Each read names its block by hash, so a reorg cannot mix two chains.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use alloy_primitives::{Address, B256, Bytes, U64};
 use alloy_rpc_client::RpcClient;
 use alloy_sol_types::{SolCall, sol};
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream, try_join};
+use futures::{Stream, StreamExt, stream, try_join};
 use serde::Deserialize;
 use serde_json::json;
 use tutti_payments::{CheckpointWords, Kind, Operation, domain_of};
@@ -15,6 +16,8 @@ use super::rpc::{self, node_error};
 
 /// How many requests are read at once.
 const READS_AT_ONCE: usize = 16;
+const READ_TRIES_MAX: u32 = 4;
+const READ_PAUSE: Duration = Duration::from_secs(1);
 
 sol! {
     function domain() returns (uint256);
@@ -96,9 +99,19 @@ impl Contract {
         Ok(if answer.is_empty() { 0 } else { tailCall::abi_decode_returns(&answer)? })
     }
 
-    /// Each of these requests, with its time.
-    pub async fn requests(&self, numbers: Range<u64>, at: &Header) -> Result<Vec<(Operation, u64)>> {
-        stream::iter(numbers).map(|number| self.request(number, at)).buffered(READS_AT_ONCE).try_collect().await
+    /// Each of these requests, with its time. Anyone can queue more than a node will serve at once, so a read that fails
+    /// is tried again after a pause.
+    pub fn requests(&self, numbers: Range<u64>, at: &Header) -> impl Stream<Item = Result<(Operation, u64)>> {
+        let patiently = move |number| async move {
+            for _ in 1..READ_TRIES_MAX {
+                match self.request(number, at).await {
+                    Ok(request) => return Ok(request),
+                    Err(_) => tokio::time::sleep(READ_PAUSE).await,
+                }
+            }
+            self.request(number, at).await
+        };
+        stream::iter(numbers).map(patiently).buffered(READS_AT_ONCE)
     }
 
     pub async fn request(&self, number: u64, at: &Header) -> Result<(Operation, u64)> {

@@ -49,6 +49,8 @@ pub enum Refusal {
     BridgeFull,
     /// Too many blocks wait for the cluster.
     Backlog,
+    /// The operations that a rewind has returned go first.
+    Rewinding,
 }
 
 /// Operations that came together, and the way to answer.
@@ -130,6 +132,8 @@ pub struct Mempool {
     due: Instant,
     /// The contract's next requests, in order.
     pub waiting: VecDeque<Operation>,
+    /// How many requests the contract has had, final or not.
+    pub tail: u64,
     returned: Returned,
     /// The last block that the contract has.
     pub settled: u64,
@@ -174,6 +178,7 @@ impl Mempool {
             synced: 0,
             due: Instant::now() + policy.cadence,
             waiting: VecDeque::new(),
+            tail: 0,
             settled: 0,
             is_stopped: false,
         };
@@ -231,7 +236,7 @@ impl Mempool {
             (Err(Invalid::Nonce { .. }), Ok(())) if let Some(block) = self.block_with(operation) => Ok(block),
             (Err(Invalid::Nonce { .. }), Err(why)) | (Err(why), _) => Err(Refusal::Invalid(why)),
             _ if operation.fee < least => Err(Refusal::FeeTooLow { least }),
-            _ if !self.returned.is_empty() => Err(Refusal::Backlog),
+            _ if !self.returned.is_empty() => Err(Refusal::Rewinding),
             _ => self.add(*operation).map(|()| self.log.block()),
         }
     }
@@ -259,19 +264,16 @@ impl Mempool {
             if self.open.operations.len() >= self.policy.slots {
                 self.close()?;
             }
-            let request = self.waiting.front().copied();
-            if let Some(returned) = self.returned.next_before(request, &self.accounts) {
-                match self.add(returned) {
-                    Err(Refusal::Backlog | Refusal::BridgeFull) => return Ok(()),
-                    verdict => self.returned.pop(verdict),
-                }
-                continue;
+            let returned = self.returned.next(&self.accounts, self.tail);
+            let Some(operation) = returned.or(self.waiting.front().copied()) else { return Ok(()) };
+            match self.add(operation) {
+                Err(Refusal::Backlog) => return Ok(()),
+                // At the pace of the cadence, a flood of requests could keep one waiting until the contract froze.
+                Err(Refusal::BridgeFull) => self.close()?,
+                verdict if returned.is_some() => self.returned.pop(verdict),
+                Err(why) => bail!("request {} cannot be served: {why:?}", operation.nonce),
+                Ok(()) => _ = self.waiting.pop_front(),
             }
-            match request.map(|request| (request.nonce, self.add(request))) {
-                Some((_, Ok(()))) => self.waiting.pop_front(),
-                Some((number, Err(Refusal::Invalid(why)))) => bail!("request {number} cannot be served: {why}"),
-                _ => return Ok(()),
-            };
         }
     }
 

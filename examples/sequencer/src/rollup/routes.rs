@@ -165,6 +165,7 @@ impl From<Refusal> for Problem {
                 "busy",
                 format!("the open block has all its {BRIDGE_RECORDS_MAX} withdrawals and requests"),
             ),
+            Refusal::Rewinding => problem(503, "busy", "after a reorg, the earlier operations are being taken again"),
             Refusal::Backlog => problem(503, "busy", "too many blocks are waiting for their proofs"),
         }
     }

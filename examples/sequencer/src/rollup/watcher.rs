@@ -1,9 +1,11 @@
 //! Follows the contract: it gives the mempool the requests that are final, and stops the sequencer once its blocks can
 //! never be settled. A node that does not answer only delays requests.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::task::block_in_place;
 use tracing::warn;
 use tutti_client::api::spell_state;
@@ -36,6 +38,8 @@ struct News {
     anchor: Header,
     settled: CheckpointWords,
     is_frozen: bool,
+    /// How many requests the latest block has.
+    tail: u64,
     requests: Vec<Operation>,
     /// The first request in a block that the chain does not have, and that block.
     changed: Option<(u64, u64)>,
@@ -73,6 +77,7 @@ impl Watcher {
         let latest = self.contract.block("latest").await?;
         let is_anchored = if let Some(anchor) = &self.anchor { self.contract.has(anchor).await? } else { false };
         let unsettled = self.contract.unsettled(&latest).await?;
+        let (settled, is_frozen) = (self.contract.settled(&latest).await?, self.contract.is_frozen(&latest).await?);
         let changed =
             if is_anchored { None } else { self.first_changed(unsettled.start, unsettled.end, &latest).await? };
 
@@ -83,16 +88,28 @@ impl Watcher {
         let (first, end) = (served + waiting, unsettled.end.min(served + WAITING_MAX));
         let final_end = finalized.map_or(0, |(_, tail)| tail);
         let is_old = |&(_, time): &(_, u64)| time + AGE_AS_GOOD_AS_FINAL_S <= latest.timestamp.to();
-        // Times only rise, so one read shows whether any later request is old.
-        let first_unfinal = first.max(final_end);
-        let has_old = first_unfinal < end && is_old(&self.contract.request(first_unfinal, &latest).await?);
-        let read = self.contract.requests(first..if has_old { end } else { end.min(final_end) }, &latest).await?;
-        let taken = (first..).zip(read).take_while(|(number, request)| *number < final_end || is_old(request));
-        let requests = Vec::from_iter(taken.map(|(_, (request, _))| request));
+        let mut requests = Vec::new();
+        // Requests that are not final are read one at a time, since the first is nearly always too young.
+        let unfinal = stream::iter(first.max(final_end)..end).then(|number| self.contract.request(number, &latest));
+        let mut read = pin!(self.contract.requests(first..end.min(final_end), &latest).chain(unfinal));
+        while let Some(request) = read.next().await {
+            match request {
+                Ok(request) if first + (requests.len() as u64) < final_end || is_old(&request) => {
+                    requests.push(request.0)
+                }
+                Ok(_) => break,
+                // Those before it count all the same.
+                Err(error) => {
+                    warn!("cannot read request {}, so it waits: {error:#}", first + requests.len() as u64);
+                    break;
+                }
+            }
+        }
         Ok(News {
             anchor: finalized.filter(|_| first + requests.len() as u64 <= final_end).map_or(latest, |(block, _)| block),
-            settled: self.contract.settled(&latest).await?,
-            is_frozen: self.contract.is_frozen(&latest).await?,
+            settled,
+            is_frozen,
+            tail: unsettled.end,
             requests,
             changed,
         })
@@ -117,7 +134,7 @@ impl Watcher {
             let (block, operations) = mempool.open_block();
             (mempool.accounts.tally().requests, block, operations.to_vec())
         };
-        let mut chains = self.contract.requests(head..tail.min(served), latest).await?;
+        let mut chains: Vec<_> = self.contract.requests(head..tail.min(served), latest).try_collect().await?;
         let (mut numbers, mut changed) = ((head..served).rev().peekable(), None);
         while numbers.peek().is_some() {
             let requests = operations.iter().rev().filter(|operation| !operation.kind.is_signed());
@@ -135,7 +152,7 @@ impl Watcher {
         Ok(changed)
     }
 
-    async fn act(&mut self, News { anchor, settled, is_frozen, requests, changed }: News) -> Result<()> {
+    async fn act(&mut self, News { anchor, settled, is_frozen, tail, requests, changed }: News) -> Result<()> {
         if is_frozen {
             bail!("the contract is frozen, since a request has waited seven days, so no more blocks can be settled");
         }
@@ -154,6 +171,7 @@ impl Watcher {
         }
         let mut mempool = unless_stopped(&shared).await;
         mempool.waiting.extend(requests);
+        mempool.tail = tail;
         block_in_place(|| mempool.commit(&[]))?;
         (self.anchor, self.settled) = (Some(anchor), Some(settled));
         Ok(())

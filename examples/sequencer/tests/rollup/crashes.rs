@@ -121,10 +121,7 @@ pub fn a_rewind_puts_back_all_that_did_not_depend_on_a_changed_request() {
     // Somebody else now has account 3.
     sandbox.world().requests[2].key = request(Kind::SignUp, 4, 0).key;
     fails_saying(sandbox.run(""), "does not have request 2 as block 2 does");
-    // The stand-in cancels nothing, and the batch of block 1 would be sent again under a new id.
-    let _ = fs::remove_file(sandbox.path("sealed.json"));
-    sandbox.world().batches.clear();
-    succeeds(sequencer(sandbox.dir.path(), "rewind 1"));
+    rewind(&sandbox, 1);
     let returned = fs::read(sandbox.path("returned.json")).unwrap();
     drop(sandbox.serve(""));
     // As if that run had died before it put the file away.
@@ -134,6 +131,35 @@ pub fn a_rewind_puts_back_all_that_did_not_depend_on_a_changed_request() {
     assert_eq!((block.len(), block[0], block[2].kind, block[3]), (4, before_the_exit, Kind::Exit, kept));
     assert_eq!([1, 2, 3].map(|account| api.balance(account)), [BALANCE + 9 - 105, 5, BALANCE]);
     assert!(!sandbox.path("returned.json").exists());
+}
+
+/// The stand-in cancels nothing, so the sequencer must not know of any batch.
+fn rewind(sandbox: &Sandbox, block: u64) {
+    let _ = fs::remove_file(sandbox.path("sealed.json"));
+    succeeds(sequencer(sandbox.dir.path(), &format!("rewind {block}")));
+}
+
+pub fn a_rewind_waits_for_requests_that_a_reorg_has_only_moved() {
+    let sandbox = Sandbox::new(100, 2);
+    sandbox.world().requests.push(request(Kind::Deposit, 1, BALANCE));
+    sandbox.world().finalized = 3;
+    let Serving { process, api } = sandbox.serve("");
+    let promised = [payment(2, 1, 5, 0), payment(1, 2, BALANCE + 1000, 0), payment(1, 2, 1, 1)];
+    promised.iter().for_each(|operation| _ = api.takes(operation));
+    drop(process);
+
+    // The deposit has lost its place to a stranger's, and nothing after the first sign-up is final again yet.
+    sandbox.world().requests.insert(2, request(Kind::Deposit, 2, 1));
+    sandbox.world().finalized = 1;
+    fails_saying(sandbox.run(""), "run `rewind 0`");
+    rewind(&sandbox, 0);
+    let Serving { process: _process, api } = sandbox.serve("");
+    assert_eq!(api.post(&text(&payment(1, 0, 1, 0))).1["code"], "busy");
+    sandbox.world().finalized = 3;
+    eventually("the first payment is back", || api.get("accounts/2")["nonce"] == 1);
+    sandbox.world().finalized = 4;
+    eventually("the others are back", || api.get("accounts/1")["nonce"] == 2);
+    assert_eq!(promised.map(|operation| api.takes(&operation)), [1; 3]);
 }
 
 pub fn it_serves_only_a_contract_that_can_settle_its_blocks() {

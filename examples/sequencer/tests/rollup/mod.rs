@@ -34,9 +34,10 @@ pub fn trials() -> impl Iterator<Item = Trial> {
         crashes::nothing_that_was_acknowledged_is_lost_to_a_kill,
         crashes::a_torn_tail_is_left_out_and_other_damage_stops_it,
         crashes::a_rewind_puts_back_all_that_did_not_depend_on_a_changed_request,
+        crashes::a_rewind_waits_for_requests_that_a_reorg_has_only_moved,
         crashes::it_serves_only_a_contract_that_can_settle_its_blocks,
         routes::a_bad_operation_is_refused_by_itself_with_its_reason,
-        routes::requests_wait_for_finality_or_a_day_and_then_go_first,
+        routes::requests_wait_for_finality_or_a_day_and_for_nothing_else,
         routes::sizes_rates_and_the_backlog_have_limits,
     ];
     tests.into_iter().map(|(name, test)| {

@@ -86,10 +86,10 @@ pub fn a_bad_operation_is_refused_by_itself_with_its_reason() {
     eventually("the block is saved", || sandbox.world().batches.len() == 1);
 }
 
-pub fn requests_wait_for_finality_or_a_day_and_then_go_first() {
-    let sandbox = Sandbox::new(BRIDGE_RECORDS_MAX + 1, 1);
+pub fn requests_wait_for_finality_or_a_day_and_for_nothing_else() {
+    let sandbox = Sandbox::new(1000, 1);
     sandbox.world().requests.extend([request(Kind::Deposit, 1, 1), request(Kind::Deposit, 1, 2)]);
-    let Serving { process: _process, api } = sandbox.serve("");
+    let Serving { process, api } = sandbox.serve("");
     assert_eq!(api.balance(1), BALANCE);
     sandbox.world().finalized = 2;
     sandbox.world().now_s = 24 * 3600 - 1;
@@ -98,24 +98,26 @@ pub fn requests_wait_for_finality_or_a_day_and_then_go_first() {
 
     sandbox.world().is_node_down = true;
     sandbox.wait_for_a_look();
-    sandbox.world().requests.extend(vec![request(Kind::Deposit, 1, 0); 600]);
-    sandbox.world().requests.push(request(Kind::Exit, 1, 0));
+    sandbox.world().requests.extend(vec![request(Kind::Deposit, 1, 0); BRIDGE_RECORDS_MAX as usize - 3]);
     sandbox.world().now_s += 1;
     sandbox.world().is_node_down = false;
     eventually("the bridge list is full", || api.get("status")["requests"] == BRIDGE_RECORDS_MAX);
     let withdrawal = signed(Operation { kind: Kind::Withdrawal, fee: 1000, ..draft(1, 1, 1, 0) });
     assert_eq!(api.post(&text(&withdrawal)).1["code"], "busy");
+    assert_eq!(api.takes(&payment(1, 0, 1, 0)), 1);
 
-    // The first payment fills the block. The exit then goes before the second.
-    let (_, answers) = api.post(&list(&[payment(1, 0, 1, 0), payment(1, 0, 1, 1)]));
-    assert_eq!(answers[0], json!({ "block": 1 }));
-    assert!(answers[1]["detail"].as_str().unwrap().contains("the sender's balance is 0"), "{answers}");
+    // A flood waits neither for the cadence, nor for a node that can serve it all at once.
+    sandbox.world().refuses_every = Some(300);
+    sandbox.world().requests.extend(vec![request(Kind::Exit, 1, 0); 600]);
+    sandbox.world().finalized = 1112;
+    eventually("the flood is served", || api.get("status")["requests"] == 1112);
     let expected = json!({
         "chain_id": stand_ins::CHAIN_ID, "contract": stand_ins::CONTRACT, "least_fees": { "payment": 10, "withdrawal": 1000 },
-        "open_block": 2, "settled_block": 0, "requests": 604,
+        "open_block": 3, "settled_block": 0, "requests": 1112,
     });
-    assert_eq!(api.get("status"), expected);
-    eventually("the block is saved", || sandbox.world().batches.len() == 1);
+    assert_eq!((api.get("status"), api.balance(1)), (expected, 0));
+    drop(process);
+    assert_eq!(sandbox.serve("").api.get("status")["requests"], 1112);
 }
 
 pub fn sizes_rates_and_the_backlog_have_limits() {

@@ -34,6 +34,9 @@ pub struct World {
     pub now_s: u64,
     pub is_frozen: bool,
     pub is_node_down: bool,
+    /// The node refuses each `n`th read of a request, as one does that limits its clients' rate.
+    pub refuses_every: Option<u64>,
+    pub request_reads: u64,
     /// How often the sequencer has looked at the chain.
     pub looks: u64,
 }
@@ -102,6 +105,12 @@ async fn node(State(world): State<Shared>, body: Bytes) -> Result<String, Status
         _ if params[0]["to"] != json!(CONTRACT) => json!("0x"),
         _ => {
             let data = hex::decode(&params[0]["data"].as_str().unwrap()[2..]).unwrap();
+            if data.starts_with(&keccak256("queue(uint64)")[..4]) {
+                world.request_reads += 1;
+                if world.refuses_every.is_some_and(|every| world.request_reads % every == 0) {
+                    return Err(StatusCode::TOO_MANY_REQUESTS);
+                }
+            }
             let words = call(&world, &data, params[1]["blockHash"] == json!(finalized));
             json!(format!("0x{}", String::from_iter(words.iter().map(|word| format!("{word:064x}")))))
         }
