@@ -253,7 +253,7 @@ impl<R: Packable> Packer<'_, R> {
         self.seal_telling(None)
     }
 
-    /// [`Packer::extend`] and [`Packer::seal`]. Unless there are no payments, `early` gets the state at the batch's end
+    /// [`Packer::extend`] and [`Packer::seal`]. Unless there are no payments or the state is damaged, `early` gets the state at the batch's end
     /// as soon as that is known, which is about halfway.
     pub(crate) fn seal_with(
         mut self,
@@ -383,7 +383,7 @@ impl<R: Packable> Packer<'_, R> {
             state.set_end(tally, payments_hashes[runs.len()]);
         };
         // The sections still need the tree as it was.
-        let end = early.map(|early| {
+        let end = early.filter(|_| state.check().is_ok()).map(|early| {
             let mut end = state.clone();
             advance(&mut end);
             let _ = early.send(end.clone());

@@ -397,3 +397,17 @@ fn damage_to_the_state_of_an_earlier_version_is_noticed() {
         assert!(matches!(load(&mended(&outside_the_field)), Err(FileError::Damaged(_))));
     }
 }
+
+/// A large batch's save starts before its seal.
+#[test]
+fn a_save_that_has_begun_is_taken_back_if_the_batch_cannot_be_written() {
+    let (mut state, path, _folder) = saved::<Fr>(3000);
+    let (payments, batch) = (state.make_up_payments(1, 1024, None), path.with_added_extension("batch"));
+    fs::create_dir(&batch).unwrap();
+    assert!(pack(&path, &payments).unwrap_err().to_string().starts_with("cannot write"));
+    assert!(check_file(&path).is_ok() && State::load(&path).unwrap() == state);
+
+    fs::remove_dir(&batch).unwrap();
+    assert!(pack(&path, &payments).unwrap() == state.pack(&payments, PACKING).unwrap());
+    assert!(check_file(&path).is_ok() && State::load(&path).unwrap() == state);
+}

@@ -15,6 +15,10 @@ use crate::pipe::Arrivals;
 use crate::state::check_before_saving;
 use crate::{Blobs, Invalid, PackError, Packable, Packer, Packing, Sealed, State, StateFile, UndoLog, batch, json};
 
+/// From so many payments on, the state's save starts before the seal. If the batch then cannot be written, the file keeps
+/// the old state, but its free pages have changed. A smaller batch would gain only milliseconds.
+const EARLY_SAVE_PAYMENTS_MIN: usize = 1024;
+
 /// The files of `tutti payments pack`.
 pub struct PackFiles<'a> {
     /// The state. It moves on once the batch is safely written, unless the packing is unchecked.
@@ -139,7 +143,8 @@ fn pack<R: Packable>(
     out.write(&packer.take())?;
     let filled = match input {
         Input::Whole(payments) => {
-            let sealed = packer.seal_with(&payments, saving.as_ref().map(Saving::early)).map_err(explain::<R>);
+            let early = saving.as_ref().filter(|_| payments.len() >= EARLY_SAVE_PAYMENTS_MIN).map(Saving::early);
+            let sealed = packer.seal_with(&payments, early).map_err(explain::<R>);
             let fees = payments.iter().map(R::fee).sum();
             sealed.map(|sealed| Filled { payments: payments.len(), fees, draft: None, sealed })
         }

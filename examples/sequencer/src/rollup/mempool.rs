@@ -30,6 +30,7 @@ pub struct Policy {
     pub cadence: Duration,
     /// How many operations fit in a block.
     pub slots: usize,
+    pub unsettled_max: u64,
     pub least_payment_fee: u32,
     pub least_withdrawal_fee: u32,
 }
@@ -49,6 +50,8 @@ pub enum Refusal {
     BridgeFull,
     /// Too many blocks wait for the cluster.
     Backlog,
+    /// Too many blocks wait for the settler.
+    Unsettled,
     /// The operations that a rewind has returned go first.
     Rewinding,
 }
@@ -237,6 +240,8 @@ impl Mempool {
             (Err(Invalid::Nonce { .. }), Err(why)) | (Err(why), _) => Err(Refusal::Invalid(why)),
             _ if operation.fee < least => Err(Refusal::FeeTooLow { least }),
             _ if !self.returned.is_empty() => Err(Refusal::Rewinding),
+            // A request waits behind all these blocks, and the contract freezes if that takes too long.
+            _ if self.log.block() - self.settled > self.policy.unsettled_max => Err(Refusal::Unsettled),
             _ => self.add(*operation).map(|()| self.log.block()),
         }
     }

@@ -57,6 +57,9 @@ pub struct Options {
     /// How often to close a block, unless it is empty or fills sooner
     #[arg(long, value_name = "SECONDS", value_parser = cadence, default_value = "12")]
     cadence: Duration,
+    /// Users' operations are refused while so many closed blocks are not settled. The contract's requests wait behind those
+    #[arg(long, value_name = "BLOCKS", value_parser = clap::value_parser!(u64).range(1..), default_value_t = 64)]
+    unsettled_max: u64,
     /// The least fee of a payment, in tens of gwei
     #[arg(long, value_name = "FEE", value_parser = clap::value_parser!(u32).range(..1 << FEE_BITS), default_value_t = 10)]
     least_payment_fee: u32,
@@ -97,8 +100,9 @@ pub async fn run(
     let (proven, state) = sequencer.proven();
     ensure!(state.domain() == domain, "this folder is another contract's; check --rpc and --contract");
 
-    let Options { cadence, least_payment_fee, least_withdrawal_fee, rate, .. } = options;
-    let policy = Policy { cadence, slots: packing.slots_max() as usize, least_payment_fee, least_withdrawal_fee };
+    let Options { cadence, unsettled_max, least_payment_fee, least_withdrawal_fee, rate, .. } = options;
+    let policy =
+        Policy { cadence, slots: packing.slots_max() as usize, unsettled_max, least_payment_fee, least_withdrawal_fee };
     let (mempool, seals) = Mempool::recover(folder.clone(), policy, proven, state)?;
     let mempool = Arc::new(Mutex::new(mempool));
     let (posts, posted) = mpsc::channel(limits::CONNECTIONS_MAX);

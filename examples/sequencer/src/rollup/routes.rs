@@ -166,6 +166,7 @@ impl From<Refusal> for Problem {
                 format!("the open block has all its {BRIDGE_RECORDS_MAX} withdrawals and requests"),
             ),
             Refusal::Rewinding => problem(503, "busy", "after a reorg, the earlier operations are being taken again"),
+            Refusal::Unsettled => problem(503, "busy", "too many blocks are waiting to be settled"),
             Refusal::Backlog => problem(503, "busy", "too many blocks are waiting for their proofs"),
         }
     }

@@ -93,6 +93,12 @@ pub fn a_torn_tail_is_left_out_and_other_damage_stops_it() {
         let sandbox = after_a_crash(nothing);
         assert_eq!(sandbox.serve("").api.takes(&payment(1, 0, 1, 0)), 1);
     }
+    // What cannot be written is not acknowledged.
+    let Serving { mut process, api } = sandbox.serve("");
+    fs::write(sandbox.path("blocks/2.open"), "").unwrap();
+    assert!(api.try_post(&text(&payment(1, 0, 1, 2))).is_none_or(|(status, _)| status == 500));
+    assert_eq!(process.0.wait().unwrap().code(), Some(1));
+
     // The last of these joins two lines, as if they were one torn line.
     for damaged in [with(start - 9..start - 5, 0), with(end - 2..end - 1, b'}'), with(start - 1..start, 0)] {
         let sandbox = after_a_crash(&damaged);

@@ -137,6 +137,18 @@ pub fn sizes_rates_and_the_backlog_have_limits() {
     assert_eq!(api.takes(&payment(1, 1, 1, 3)), 5);
     assert_eq!(api.post(&text(&payment(1, 1, 1, 2))).1["code"], "nonce-spent");
 
+    // Two blocks are not settled, and then one.
+    let slow = Sandbox::new(1, 1);
+    let serving = slow.serve("--unsettled-max 2");
+    assert_eq!(serving.api.takes(&one), 2);
+    assert!(serving.api.post(&text(&payment(1, 1, 1, 1))).1["detail"].as_str().unwrap().contains("to be settled"));
+    eventually("both are saved", || slow.world().batches.len() == 2);
+    let mut settled = State::<RollupRules>::empty(0);
+    settled.apply(&slow.blocks()[0]).unwrap();
+    slow.world().settled = settled.checkpoint_words();
+    slow.wait_for_a_look();
+    assert_eq!(serving.api.takes(&payment(1, 1, 1, 1)), 3);
+
     drop(process);
     let Serving { process: _process, api } = sandbox.serve("--rate 1");
     let full = list(&[one; 256]);
