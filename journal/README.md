@@ -54,6 +54,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [The packer works in vector lanes, and never pads early](packer.md) | a full batch took 28 CPU-seconds to pack, and now takes 9 to 10 | a client must seal at the capacity |
 | [Little is left for the seal, and small groups share their formulas](packer-seal.md) | a formula was compiled for each small group, and the blobs waited for the seal | a packer that is killed can leave a draft behind |
 | [The state is tiles in redb, which are read when they are needed](state.md) | each batch rewrote every account | a full batch writes 0.4 GB of a full tree, and a copy needs the lock |
+| [The mempool's open block is its write-ahead log](sequencer.md) | one recovery serves both circuits | a restart closes the open block early |
 | [A batch is sections of payments, with each hash written once](batch-format.md) | it is 26 MB, not 70, and is split by copying | the packer must guess a slice's size |
 | [A batch is bound to its blobs in a few slices of their own](blobs.md) | the point is known only at the seal, and all other slices must start before it | BLS12-381 only, and a third template |
 | [circom's constraints are lowered by linear algebra](circom.md#circoms-constraints-are-lowered-by-linear-algebra) | Poseidon takes 164 rows, not 601, with no pattern to trust | soundness depends on a compiler |

@@ -181,7 +181,7 @@ pub(super) fn update<R: Rules>(
     let old = likely.filter(|likely| likely.checkpoint() == old.checkpoint()).unwrap_or(&old);
     let written = guarded(|| {
         put(&transaction, &old.tree, state)?;
-        Ok(if may_commit() { transaction.commit()? } else { transaction.abort()? })
+        if may_commit() { Ok(transaction.commit()?) } else { Ok(transaction.abort()?) }
     });
     old.check().and(state.check())?;
     written.map_err(write_error)

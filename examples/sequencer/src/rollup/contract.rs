@@ -1,4 +1,4 @@
-//! What the sequencer reads of contracts/Rollup.sol. Each read names its block by hash, so a reorg cannot mix two chains.
+//! What the sequencer reads of contracts/Rollup.sol. Each read names its block by hash.
 
 use std::ops::Range;
 use std::time::Duration;

@@ -31,6 +31,8 @@ pub struct Watcher {
     anchor: Option<Header>,
     /// The contract's state at the last look.
     settled: Option<CheckpointWords>,
+    /// Why the last look would have had the sequencer stop.
+    alarm: Option<String>,
 }
 
 /// What one look at the chain has found.
@@ -47,13 +49,16 @@ struct News {
 
 impl Watcher {
     pub fn new(contract: Contract, folder: Folder, mempool: Shared) -> Self {
-        Watcher { contract, folder, mempool, anchor: None, settled: None }
+        Watcher { contract, folder, mempool, anchor: None, settled: None, alarm: None }
     }
 
     /// The first look, which must succeed before anything is promised to a user.
     pub async fn look(&mut self) -> Result<()> {
-        let news = self.read().await?;
-        self.act(news).await
+        while self.anchor.is_none() {
+            let news = self.read().await?;
+            self.act(news).await?;
+        }
+        Ok(())
     }
 
     pub async fn watch(mut self, cadence: Duration) -> Result<()> {
@@ -152,16 +157,35 @@ impl Watcher {
         Ok(changed)
     }
 
-    async fn act(&mut self, News { anchor, settled, is_frozen, tail, requests, changed }: News) -> Result<()> {
+    /// It fails only if two looks in a row give the same reason. While a node makes a block, its answers may disagree.
+    async fn act(&mut self, news: News) -> Result<()> {
+        let last_alarm = self.alarm.take();
+        let block = match self.settled_block(&news).await {
+            Ok(block) => block,
+            Err(error) if last_alarm == Some(error.to_string()) => return Err(error),
+            Err(error) => {
+                self.alarm = Some(error.to_string());
+                return Ok(());
+            }
+        };
+        let mut mempool = unless_stopped(&self.mempool).await;
+        mempool.waiting.extend(news.requests);
+        (mempool.tail, mempool.settled) = (news.tail, block);
+        block_in_place(|| mempool.commit(&[]))?;
+        (self.anchor, self.settled) = (Some(news.anchor), Some(news.settled));
+        Ok(())
+    }
+
+    /// The last block that the contract has. It fails if the contract can take none of those that follow.
+    async fn settled_block(&self, &News { settled, is_frozen, changed, .. }: &News) -> Result<u64> {
         if is_frozen {
             bail!("the contract is frozen, since a request has waited seven days, so no more blocks can be settled");
         }
-        let shared = self.mempool.clone();
-        if self.settled != Some(settled) {
-            let recent = shared.lock().await.block_ending_at(settled);
-            let block = recent.map_or_else(|| block_in_place(|| self.receipt_ending_at(settled)), Ok)?;
-            shared.lock().await.settled = block;
-        }
+        let known = {
+            let mut mempool = self.mempool.lock().await;
+            if self.settled == Some(settled) { Some(mempool.settled) } else { mempool.block_ending_at(settled) }
+        };
+        let block = known.map_or_else(|| block_in_place(|| self.receipt_ending_at(settled)), Ok)?;
         if let Some((number, block)) = changed {
             bail!(
                 "the chain does not have request {number} as block {block} does, so that block cannot be settled. Check that \
@@ -169,12 +193,7 @@ impl Watcher {
                 block - 1
             );
         }
-        let mut mempool = unless_stopped(&shared).await;
-        mempool.waiting.extend(requests);
-        mempool.tail = tail;
-        block_in_place(|| mempool.commit(&[]))?;
-        (self.anchor, self.settled) = (Some(anchor), Some(settled));
-        Ok(())
+        Ok(block)
     }
 
     fn receipt_ending_at(&self, checkpoint: CheckpointWords) -> Result<u64> {

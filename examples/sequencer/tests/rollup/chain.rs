@@ -160,10 +160,10 @@ pub fn a_reorg_costs_nothing_before_finality_and_only_the_changed_request_after(
         eventually("the request is served", || api.get("status")["requests"] == block);
         assert_eq!(api.takes(&payment(1, block as u32 - 1)), block);
     }
-    let before_the_deposit = snapshot();
-    deposit(50_000);
     // A sequencer looks at the chain before it serves.
     drop(process);
+    let before_the_deposit = snapshot();
+    deposit(50_000);
     let api;
     Serving { process, api } = run();
     eventually("three batches are saved", || rollup.status()["last_accepted"] == 3);

@@ -189,6 +189,8 @@ pub fn it_serves_only_a_contract_that_can_settle_its_blocks() {
         Serving::start(command)
     };
     let serving = serve();
+    sandbox.world().is_root_torn = true;
+    sandbox.wait_for_a_look();
     assert_eq!(serving.api.takes(&payment(1, 0, 1, 0)), 1);
     sandbox.world().is_frozen = true;
     assert!(serving.last_words().contains("the contract is frozen"));

@@ -126,7 +126,8 @@ pub fn sizes_rates_and_the_backlog_have_limits() {
     let one = payment(1, 1, 1, 0);
     assert_eq!(api.post(&list(&[one; 257])).0, 413);
     // The server may close the connection before the client has read the answer.
-    assert!(api.try_post(&(text(&one) + &" ".repeat(128 << 10))).is_none_or(|(status, _)| status == 413));
+    let once = Api { http: stand_ins::http(), ..api.clone() };
+    assert!(once.try_post(&(text(&one) + &" ".repeat(128 << 10))).is_none_or(|(status, _)| status == 413));
     assert_eq!(api.get("accounts/1")["nonce"], 0);
 
     // Four blocks are in flight, and eight may wait behind them.
@@ -150,13 +151,13 @@ pub fn sizes_rates_and_the_backlog_have_limits() {
     assert_eq!(serving.api.takes(&payment(1, 1, 1, 1)), 3);
 
     drop(process);
-    let Serving { process: _process, api } = sandbox.serve("--rate 1");
+    let Serving { process: _process, api } = sandbox.serve("--rate 2");
     let full = list(&[one; 256]);
     assert_eq!(api.post(&full).0, 200);
     assert_eq!(api.post(&full).1["code"], "rate");
-    // An address may hold one connection, so the server closes the first of these or the second, and answers neither.
+    // An address may hold two connections, so the server closes the last of these.
     let connect = || TcpStream::connect(api.url.strip_prefix("http://").unwrap()).unwrap();
-    let [_first, mut second] = [connect(), connect()];
-    let _ = std::io::Write::write_all(&mut second, b"GET /status HTTP/1.1\r\nhost: a\r\n\r\n");
-    assert_eq!(second.read(&mut [0]).unwrap_or(0), 0);
+    let [_first, _second, mut last] = [connect(), connect(), connect()];
+    let _ = std::io::Write::write_all(&mut last, b"GET /status HTTP/1.1\r\nhost: a\r\n\r\n");
+    assert_eq!(last.read(&mut [0]).unwrap_or(0), 0);
 }

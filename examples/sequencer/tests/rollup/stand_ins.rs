@@ -32,6 +32,8 @@ pub struct World {
     /// How many of those the finalized block has.
     pub finalized: usize,
     pub now_s: u64,
+    /// The next read of the root gives another block's.
+    pub is_root_torn: bool,
     pub is_frozen: bool,
     pub is_node_down: bool,
     /// The node refuses each `n`th read of a request, as one does that limits its clients' rate.
@@ -111,19 +113,20 @@ async fn node(State(world): State<Shared>, body: Bytes) -> Result<String, Status
                     return Err(StatusCode::TOO_MANY_REQUESTS);
                 }
             }
-            let words = call(&world, &data, params[1]["blockHash"] == json!(finalized));
+            let words = call(&mut world, &data, params[1]["blockHash"] == json!(finalized));
             json!(format!("0x{}", String::from_iter(words.iter().map(|word| format!("{word:064x}")))))
         }
     };
     Ok(json!({ "jsonrpc": "2.0", "id": request["id"], "result": result }).to_string())
 }
 
-fn call(world: &World, data: &[u8], is_finalized: bool) -> Vec<U256> {
+fn call(world: &mut World, data: &[u8], is_finalized: bool) -> Vec<U256> {
     let is = |signature: &str| keccak256(signature)[..4] == data[..4];
     let argument = || U256::from_be_slice(&data[4..]).to::<usize>();
     let word = match () {
         _ if is("domain()") => U256::from(domain()),
         _ if is("frozen()") => U256::from(world.is_frozen),
+        _ if is("root()") && std::mem::take(&mut world.is_root_torn) => U256::ONE,
         _ if is("root()") => U256::from_be_bytes(world.settled[0]),
         _ if is("paymentsHash()") => U256::from_be_bytes(world.settled[1]),
         _ if is("head()") => U256::from(world.head),
