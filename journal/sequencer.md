@@ -1,7 +1,7 @@
 # The mempool's open block is its write-ahead log, and the sequencer reads it as any other
 
 *2027-01-10.* The example sequencer took blocks of `payments` as files. A `rollup` needs a door as well: one that takes 4,096 signed operations a second over 2^24 accounts,
-loses none that it has acknowledged, and serves the contract's queue in time. The [figures](../bench/results/figures.md#the-sequencer) are current; this page has the reasons.
+loses none that it has acknowledged, and serves the contract's queue in time.
 
 ## The design
 

@@ -45,7 +45,6 @@ enum Curve {
 }
 
 #[derive(Subcommand)]
-#[expect(clippy::large_enum_variant, reason = "there is only one")]
 enum Command {
     /// Get each block proven, starting while it is still open
     Run {
