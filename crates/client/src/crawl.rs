@@ -14,6 +14,9 @@ use crate::request::Request;
 const FIRST_PERIOD: Duration = Duration::from_secs(1);
 /// An upload that has less than this left is not worth a trial.
 const BYTES_LEFT_MIN: usize = 8 * TRIAL_BYTES;
+/// A trial that fails may still be sent whole, from the socket's buffer. So a full one must follow a success with this part of
+/// what the upload has sent in its last period. That bounds what a client with a slow link of its own spends in vain.
+const FIRST_TRIAL_PART: usize = 16;
 /// A trial that shares a full link with the upload is slower than that. One that is this many times quicker does not share one.
 const SPEED_UP_MIN: f64 = 2.0;
 
@@ -29,9 +32,15 @@ impl Client {
             if sent == 0 || left < BYTES_LEFT_MIN.max(2 * sent) {
                 continue;
             }
-            let time_max = began.elapsed().mul_f64(TRIAL_BYTES as f64 / sent as f64 / SPEED_UP_MIN);
-            let trial = self.http_request(other, request, Method::POST, "v1/trial").body(vec![0; TRIAL_BYTES]);
-            if self.headers_of(trial.timeout(time_max)).await.is_some() {
+            let period = began.elapsed();
+            let passes = async |bytes: usize, part: f64| {
+                let time_max = period.mul_f64(bytes as f64 / sent as f64 * part);
+                let trial = self.http_request(other, request, Method::POST, "v1/trial").body(vec![0; bytes]);
+                self.headers_of(trial.timeout(time_max)).await.is_some()
+            };
+            // The first also pays for a connection and its slow start, so it need only keep up with the upload.
+            let first_bytes = TRIAL_BYTES.min(sent / FIRST_TRIAL_PART);
+            if passes(first_bytes, 1.0).await && passes(TRIAL_BYTES, 1.0 / SPEED_UP_MIN).await {
                 request.ask_next(Some(other));
                 return;
             }
