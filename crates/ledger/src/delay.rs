@@ -3,6 +3,7 @@
 //!
 //! The smaller a gap is, the longer it must last. So round trips are summed up over three spans of time, and are compared only
 //! within one span. A coordinator that is slow itself finds all others equally slow, and so accuses none.
+//! The delay that a leader's own bodies explain is left out beforehand (`outflow`).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;

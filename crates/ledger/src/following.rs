@@ -22,6 +22,7 @@ use crate::layout::{self, HINTS, MIRROR_NUMBER, Position};
 use crate::log::Memory;
 use crate::node::Node;
 use crate::object::{self, decode, encode, is_taken};
+use crate::outflow::Outflow;
 use crate::pack::{self, Pack};
 use crate::quorum::MirrorSet;
 use crate::survey::{Grace, Shown, Survey};
@@ -53,20 +54,21 @@ pub fn start(node: &Arc<Node>) {
     });
 }
 
-/// Sends a heartbeat in each period, and at once when the confirmed entry, the role or those that lag change.
+/// Sends a heartbeat in each period, and at once when the confirmed entry, the role or those that lag change, or a backlog begins.
 async fn send_heartbeats(node: Arc<Node>, link: MirrorLink) {
     let (periods, mut known) = (node.options.periods, Known::default());
     loop {
         let record = node.status.lock().record.clone();
         let mut beat = node.heartbeat();
         let (confirmed, role, next) = (beat.confirmed, beat.role, sleep(periods.heartbeat));
-        let lagging = beat.lagging.clone();
+        let (lagging, had_backlog) = (beat.lagging.clone(), beat.backlog > periods.heartbeat);
         beat.record = (digest(&record) != known.record).then_some(record);
         beat.hints = node.mirror.gossip.read(|it| (it.hints.version > known.hints).then(|| it.hints.clone()));
-        let sent = Instant::now();
+        let its_backlog = || node.mirror.gossip.read(|gossip| gossip.backlog_of(link.number));
+        let (sent, backlog_before) = (Instant::now(), its_backlog());
         node.status.lock().delays.0.entry(link.number).or_default().unanswered_since = Some(sent);
         let answer = within(6 * periods.silence, link.beat(beat)).await;
-        let round_trip = node.awake_since(sent);
+        let round_trip = node.awake_since(sent).saturating_sub(backlog_before.max(its_backlog()));
         known = answer.clone().unwrap_or_default();
         {
             let mut status = node.status.lock();
@@ -85,6 +87,7 @@ async fn send_heartbeats(node: Arc<Node>, link: MirrorLink) {
             _ = node.log.until(|chain| Some(chain.head()) != confirmed) => {}
             () = node.role.until(|now| *now != role) => {}
             () = node.lagging.until(|now| *now != lagging) => {}
+            () = node.outflow.until(|now| now.backlog() > periods.heartbeat), if !had_backlog => {}
         }
     }
 }
@@ -186,10 +189,10 @@ async fn probe_archive(node: Arc<Node>) {
         if let Some(label) = own.and_then(|head| head.label) {
             node.copies.ledger.get_or_init(|| label.ledger);
         }
-        let began = Instant::now();
+        let (began, backlog_before) = (Instant::now(), node.outflow.read(Outflow::backlog));
         let probed = match within(PATIENCE, label::get(&*node.copies.archive)).await {
             Ok(labelled) => {
-                let time = began.elapsed();
+                let time = began.elapsed().saturating_sub(backlog_before.max(node.outflow.read(Outflow::backlog)));
                 within(PATIENCE, heed(&node, labelled, own.map(|head| head.label)))
                     .await
                     .map(|()| time)

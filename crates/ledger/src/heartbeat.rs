@@ -14,6 +14,8 @@ use crate::entry::Mark;
 
 /// A heartbeat that is older than this no longer says anything about its sender.
 pub const HEARD_FOR: Duration = Duration::from_secs(3);
+/// A full link delays heartbeats, and drops some. So a leader's silence counts only after half its backlog, or this time at most.
+const SILENCE_EXCUSED_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
@@ -46,6 +48,8 @@ pub struct Heartbeat {
     pub warnings: Vec<String>,
     /// How long the archive lately takes to answer it.
     pub archive_time: Option<Duration>,
+    /// For how much longer its own bodies may keep its link full. So much delay is no sign of a slow network.
+    pub backlog: Duration,
     /// The other coordinators that lag, as it sees them.
     pub lagging: BTreeMap<u8, Lag>,
     /// These two are sent only if the receiver's last answer showed that it lacks them.
@@ -77,7 +81,7 @@ pub struct Heard {
 #[derive(Default)]
 pub struct Gossip {
     pub heard: BTreeMap<u8, Heard>,
-    /// The latest able leader that has been heard, with its epoch, and when.
+    /// The latest able leader that has been heard, with its epoch, and from when its silence counts.
     pub leader: Option<(u8, u64, Instant)>,
     pub hints: Hints,
     /// How often any coordinator's doubts have risen.
@@ -90,7 +94,7 @@ impl Gossip {
         if let (Role::Leading { epoch }, None) = (beat.role, &beat.trouble)
             && self.leader.is_none_or(|(_, latest, heard)| epoch >= latest || at - heard > HEARD_FOR)
         {
-            self.leader = Some((beat.from, epoch, at));
+            self.leader = Some((beat.from, epoch, at + SILENCE_EXCUSED_MAX.min(beat.backlog / 2)));
         }
         self.doubts += u64::from(before.as_ref().is_some_and(|before| beat.doubts > before.beat.doubts));
         if let Some(hints) = beat.hints.take() {
@@ -111,6 +115,11 @@ impl Gossip {
     /// Whether the latest able leader has said that its term is over.
     pub fn has_leader_resigned(&self) -> bool {
         self.leader.is_some_and(|(number, epoch, _)| self.heard[&number].beat.role == Role::Resigned { epoch })
+    }
+
+    /// Another coordinator's backlog, as it last gave it.
+    pub fn backlog_of(&self, number: u8) -> Duration {
+        self.heard.get(&number).map_or(Duration::ZERO, |heard| heard.beat.backlog.saturating_sub(heard.at.elapsed()))
     }
 
     /// The heartbeats that have come within this time.

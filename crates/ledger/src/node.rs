@@ -23,6 +23,7 @@ use crate::layout::Position;
 use crate::log::Log;
 use crate::mirror::Mirror;
 use crate::options::Options;
+use crate::outflow::Outflow;
 use crate::quorum::MirrorSet;
 use crate::sources::Sources;
 use crate::stalls::Stalls;
@@ -40,6 +41,7 @@ pub struct Node {
     pub status: Mutex<Status>,
     pub stalls: Mutex<Stalls>,
     pub role: Signal<Role>,
+    pub outflow: Signal<Outflow>,
     /// What [`Node::find_lagging`] last found.
     pub lagging: Signal<BTreeMap<u8, Lag>>,
     /// Raised whenever something lies beyond the confirmed entry, and nobody confirms it. A leader then writes a `Note`, which
@@ -62,7 +64,7 @@ pub struct Node {
 pub struct Status {
     /// When the archive last gave this ledger's label, or else the start.
     pub archive_seen: Instant,
-    /// How long the last two probes took.
+    /// How long the last two probes took, beyond what this coordinator's own bodies explain.
     pub archive_times: Option<[Duration; 2]>,
     /// Why the last probe failed, and whether the archive answered it with no label or a wrong one.
     pub archive_fault: Option<(Error, bool)>,
@@ -134,6 +136,7 @@ impl Node {
             log,
             status,
             role: Signal::default(),
+            outflow: Signal::default(),
             lagging: Signal::default(),
             doubts: Signal::default(),
             is_surveyed: Signal::default(),
@@ -385,6 +388,7 @@ impl Node {
             disk_trouble: self.mirror.disk_trouble(),
             warnings: self.warnings(),
             archive_time,
+            backlog: self.outflow.read(Outflow::backlog),
             lagging: self.find_lagging(),
             record: None,
             hints: None,

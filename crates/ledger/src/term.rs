@@ -17,6 +17,7 @@ use crate::error::{Error, Result};
 use crate::fresh::Freshness;
 use crate::heartbeat::Role;
 use crate::node::{Bidding, Node};
+use crate::outflow::Outflow;
 use crate::salvage::keep_salvaging;
 use crate::survey::Grace;
 use crate::takeover::Takeover;
@@ -52,6 +53,7 @@ impl Term {
         let (epoch, appender) = (chain.state().epoch(), Arc::new(appender));
         node.status.lock().appender = Arc::downgrade(&appender);
         node.is_salvaging.set(chain.is_just_restored());
+        node.outflow.change(Outflow::forget_rate);
         node.role.set(Role::Leading { epoch });
         let (work, has_ended, windows): (Signal<_>, _, _) = Default::default();
         work.change(|work| *work = Work::carrying(upload::carried(&chain)));
@@ -106,6 +108,11 @@ impl Term {
                 hints.version = (self.epoch().max(hints.version.0), hints.version.1 + 1);
             }
         });
+    }
+
+    /// Says that so many bytes are being sent to others than the ledger's copies. The heartbeats may queue behind them.
+    pub fn note_sending(&self, bytes: usize) {
+        self.0.tenure.node.outflow.change(|outflow| outflow.begin(bytes));
     }
 
     /// Waits for the term's end.

@@ -17,6 +17,7 @@ use crate::chain::Chain;
 use crate::copies::{ARCHIVE, mirror_name};
 use crate::copying::Bounded;
 use crate::error::{Error, Result};
+use crate::outflow::Write;
 use crate::quorum::{MirrorSet, Needs};
 use crate::tenure::Tenure;
 use crate::waiting::{PATIENCE, RETRY_PAUSE, Signal};
@@ -240,6 +241,12 @@ async fn write_to(
     let window = tenure.windows.lock().entry(copy).or_default().clone();
     // An upload waits for one turn at a time, so that uploads take turns with each other.
     let (waiting, held) = (tokio::sync::Mutex::new(()), OnceCell::new());
+    let send = async |name: &str, bytes: Bytes| {
+        let (node, length) = (&tenure.node, bytes.len());
+        let mut write =
+            (copy != Some(node.options.number)).then(|| Write::begin(&node.outflow, length, copy.is_some()));
+        store.create(name, bytes).await.inspect(|_| write.iter_mut().for_each(|write| write.delivered = length))
+    };
     let create = async |name: &str, bytes: Bytes| {
         // A name has its chunk's hash. The seal comes after the listing, and its write makes each name in its folder durable.
         let list = async || store.list(&layout::upload_folder(id)).await.unwrap_or_default();
@@ -248,10 +255,10 @@ async fn write_to(
             return Ok(false);
         }
         if bytes.len() < CHUNK_BYTES {
-            return store.create(name, bytes).await;
+            return send(name, bytes).await;
         }
         let turn = waiting.lock().then(async |_alone| window.turn().await).await;
-        window.write(turn, store.create(name, bytes)).await
+        window.write(turn, send(name, bytes)).await
     };
     let write = |object: Object| async {
         let (name, bytes, _) = object.await;

@@ -78,22 +78,48 @@ async fn a_leader_in_a_slow_zone_is_replaced_as_soon_as_a_silent_one_and_not_aga
     assert!(replaced.elapsed() >= Duration::from_secs(60));
 }
 
+const MEGABIT: u64 = 125_000;
+
+/// Two clients save so many bodies of 8 MiB each, with a pause after each body.
+async fn save_bodies(term: &Term, count: usize) {
+    let client = async |client| {
+        for number in 0..count {
+            save_body(term, QUEUE, &format!("{client} {number}"), vec![0; 8 << 20].into()).await.unwrap();
+            sleep(Duration::from_millis(500)).await;
+        }
+    };
+    tokio::join!(client("one"), client("other"));
+}
+
 /// The heartbeats of whichever coordinator leads queue behind the bodies that it sends.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the lead goes round")]
 async fn a_leader_that_fills_its_own_link_keeps_the_lead() {
-    let (rig, _term) = Rig::led(3).await;
-    rig.whole().await;
-    let mut terms = Vec::new();
-    for (leader, standby) in [(0, 1), (1, 2)] {
-        (0..3).for_each(|number| rig.hosts[number].delay_ms.store(if number == leader { 60 } else { 0 }, SeqCst));
-        sleep(Duration::from_secs(5)).await;
-        if !rig.ledger(standby).is_leader_slow() {
-            return;
+    for megabits in [20, 100] {
+        let (rig, term) = Rig::led(3).await;
+        rig.whole().await;
+        rig.hosts.iter().for_each(|host| host.rate.store(megabits * MEGABIT, SeqCst));
+        tokio::select! {
+            () = until_accused(&rig) => panic!("the leader is accused at {megabits} Mbit/s"),
+            () = save_bodies(&term, 3) => {}
         }
-        terms.push(rig.ledger(standby).bid().await.unwrap());
     }
-    panic!("known issue: the lead goes round");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_zone_turns_slow_or_narrow_is_replaced_though_it_sends_bodies() {
+    for (delay_ms, megabits) in [(100, 5000), (0, 20), (100, 20)] {
+        let (rig, term) = Rig::led(3).await;
+        rig.whole().await;
+        rig.hosts.iter().for_each(|host| host.rate.store(5000 * MEGABIT, SeqCst));
+        save_body(&term, QUEUE, "first", vec![0; 8 << 20].into()).await.unwrap();
+        sleep(Duration::from_secs(3)).await;
+        rig.hosts[0].delay_ms.store(delay_ms, SeqCst);
+        rig.hosts[0].rate.store(megabits * MEGABIT, SeqCst);
+        tokio::select! {
+            accused = timeout(Duration::from_millis(700), until_accused(&rig)) => accused.unwrap(),
+            () = save_bodies(&term, 3) => unreachable!(),
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

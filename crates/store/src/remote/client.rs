@@ -18,7 +18,7 @@ use super::frame;
 use super::tls::{HANDSHAKE_TIME_MAX, Tls};
 use crate::{Endpoint, Fault};
 
-/// Requests above this size have their own places, so that a body's chunks never hold up a heartbeat or an append.
+/// Requests above this size have their own places and connections, so that a body's chunks never hold up a heartbeat or an append.
 const SMALL_BYTES_MAX: usize = 256 << 10;
 const SMALL_CALLS_MAX: usize = 96;
 const LARGE_CALLS_MAX: usize = 32;
@@ -33,12 +33,13 @@ const CONNECT_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// The endpoint at an address. A call has no limit in time: its caller sets one.
 pub struct Remote {
-    pool: Arc<Pool>,
-    small_calls: Semaphore,
-    large_calls: Semaphore,
+    small_calls: Arc<Pool>,
+    large_calls: Arc<Pool>,
 }
 
 struct Pool {
+    places: Semaphore,
+    calls_max: usize,
     address: String,
     tls: Tls,
     idle: Mutex<Vec<TlsStream<Socket>>>,
@@ -49,12 +50,18 @@ struct Pool {
 impl Remote {
     /// The endpoint at `HOST:PORT`. Nothing is sent yet, and each connection looks the host up afresh.
     pub fn new(address: String, tls: Tls) -> Self {
-        let (dials, dropped_calls) = (Arc::new(Semaphore::new(DIALS_MAX)), Semaphore::new(DROPPED_CALLS_MAX));
-        Self {
-            pool: Arc::new(Pool { address, tls, idle: Mutex::default(), dials, dropped_calls }),
-            small_calls: Semaphore::new(SMALL_CALLS_MAX),
-            large_calls: Semaphore::new(LARGE_CALLS_MAX),
-        }
+        let pool = |calls_max| {
+            Arc::new(Pool {
+                places: Semaphore::new(calls_max),
+                calls_max,
+                address: address.clone(),
+                tls: tls.clone(),
+                idle: Mutex::default(),
+                dials: Arc::new(Semaphore::new(DIALS_MAX)),
+                dropped_calls: Semaphore::new(DROPPED_CALLS_MAX),
+            })
+        };
+        Self { small_calls: pool(SMALL_CALLS_MAX), large_calls: pool(LARGE_CALLS_MAX) }
     }
 }
 
@@ -62,9 +69,9 @@ impl Remote {
 impl Endpoint for Remote {
     async fn call(&self, request: Bytes) -> Result<Bytes, Fault> {
         let request = frame::bounded(request)?;
-        let places = if request.len() <= SMALL_BYTES_MAX { &self.small_calls } else { &self.large_calls };
-        let _place = places.acquire().await;
-        let (pool, (mut caller, answer)) = (self.pool.clone(), oneshot::channel());
+        let chosen = if request.len() <= SMALL_BYTES_MAX { &self.small_calls } else { &self.large_calls };
+        let _place = chosen.places.acquire().await;
+        let (pool, (mut caller, answer)) = (chosen.clone(), oneshot::channel());
         tokio::spawn(async move {
             let mut call = std::pin::pin!(pool.call(request));
             tokio::select! {
@@ -75,7 +82,7 @@ impl Endpoint for Remote {
             }
         });
         let answer = answer.await.map_err(io::Error::other).flatten();
-        answer.unwrap_or_else(|error| Err(Fault::Down(format!("{}: {}", self.pool.address, explain(&error)))))
+        answer.unwrap_or_else(|error| Err(Fault::Down(format!("{}: {}", chosen.address, explain(&error)))))
     }
 }
 
@@ -104,7 +111,7 @@ impl Pool {
         frame::send(&mut stream, Ok(request)).await?;
         let answer = frame::receive(&mut stream).await?;
         let mut idle = self.idle.lock();
-        if idle.len() < SMALL_CALLS_MAX + LARGE_CALLS_MAX {
+        if idle.len() < self.calls_max {
             idle.push(stream);
         }
         Ok(answer)
