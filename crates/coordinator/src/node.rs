@@ -111,7 +111,10 @@ impl Node {
             partials,
             disk,
             clocks: Default::default(),
+            forwarded: Arc::default(),
         });
+        let forwarded = context.forwarded.clone();
+        context.ledger.on_relayed(move |parcel| forwarded.lock().add(parcel));
         Ok(Node {
             context,
             connector,

@@ -35,6 +35,7 @@ pub enum Call {
     Get(String),
     List(String),
     Delete(String),
+    Relay(Vec<Bytes>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -128,6 +129,10 @@ impl MirrorLink {
 
     pub async fn beat(&self, beat: Heartbeat) -> Result<Known, Fault> {
         if let Answer::Known(known) = self.ask(Call::Beat(beat.into())).await? { Ok(known) } else { Err(garbled()) }
+    }
+
+    pub async fn relay(&self, messages: Vec<Bytes>) -> Result<(), Fault> {
+        self.ask(Call::Relay(messages)).await.map(drop)
     }
 
     pub fn store(&self) -> Arc<dyn Store> {

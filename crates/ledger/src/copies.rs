@@ -139,7 +139,7 @@ impl Answers for Emptied {
             Call::Create(..) => Answer::Created(true),
             Call::Get(_) => Answer::Object(None),
             Call::List(_) => Answer::Names(Vec::new()),
-            Call::Beat(_) | Call::Put(..) | Call::Delete(_) => Answer::Done,
+            Call::Beat(_) | Call::Put(..) | Call::Delete(_) | Call::Relay(_) => Answer::Done,
         })
     }
 }

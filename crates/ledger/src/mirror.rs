@@ -3,7 +3,7 @@
 //! A mirror takes an entry only on top of that entry's parent. So a mirror that has an entry has no rival to any of its
 //! ancestors, and any two majorities of mirrors share one that refuses the second of two rivals.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -18,6 +18,7 @@ use crate::heartbeat::Gossip;
 use crate::label::{self, Label, Labelled};
 use crate::layout::{self, CHAIN, LABEL, Position};
 use crate::pack::Index;
+use crate::relay::OnRelayed;
 use crate::waiting::Signal;
 
 /// A mirror that has just started may have an old disk. Until it has caught up, or for this long, it counts only when all
@@ -31,6 +32,7 @@ pub struct Mirror {
     disk: Arc<dyn Store>,
     pack_entries: u64,
     pub gossip: Signal<Gossip>,
+    pub on_relayed: OnceLock<Box<OnRelayed>>,
     /// Held across each write to the log, the markers and the label.
     writing: tokio::sync::Mutex<()>,
     memory: Mutex<Memory>,
@@ -47,8 +49,8 @@ struct Memory {
 impl Mirror {
     pub fn new(number: u8, disk: Arc<dyn Store>, pack_entries: u64) -> Arc<Mirror> {
         let memory = Memory { head: None, settles_at: Instant::now() + SETTLING, fault: None, busy_since: None };
-        let (gossip, writing) = Default::default();
-        Arc::new(Mirror { number, disk, pack_entries, gossip, writing, memory: Mutex::new(memory) })
+        let (gossip, on_relayed, writing) = Default::default();
+        Arc::new(Mirror { number, disk, pack_entries, gossip, on_relayed, writing, memory: Mutex::new(memory) })
     }
 
     /// Records that the mirror has caught up since its start.
@@ -223,6 +225,10 @@ impl Answers for Mirror {
             }
             _ if own.is_none() || ledger.is_none() => return Err(Fault::Down("it has no label yet".into())),
             Call::Beat(beat) => Answer::Known(self.gossip.change(|gossip| gossip.hear(*beat))),
+            Call::Relay(messages) => {
+                self.on_relayed.get().inspect(|take| messages.iter().for_each(|message| take(message)));
+                Answer::Done
+            }
             Call::Append { parent, entries } => {
                 let run = run_of(parent, entries).ok_or(Fault::Damaged)?;
                 Answer::Appended(self.locked(self.append(run)).await?)

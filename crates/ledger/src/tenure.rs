@@ -14,6 +14,7 @@ use crate::chain::Chain;
 use crate::error::{Error, Result};
 use crate::heartbeat::Role;
 use crate::node::Node;
+use crate::relay::Relay;
 use crate::waiting::Signal;
 use crate::window::Window;
 
@@ -24,6 +25,7 @@ pub struct Tenure {
     pub work: Signal<Work>,
     pub told: Mutex<Told>,
     pub has_ended: Signal<bool>,
+    pub relay: Relay,
     /// Each mirror's, by its number, and the archive's.
     pub windows: Mutex<BTreeMap<Option<u8>, Arc<Window>>>,
 }

@@ -55,10 +55,10 @@ impl Term {
         node.is_salvaging.set(chain.is_just_restored());
         node.outflow.change(Outflow::forget_rate);
         node.role.set(Role::Leading { epoch });
-        let (work, has_ended, windows): (Signal<_>, _, _) = Default::default();
+        let (work, has_ended, relay, windows): (Signal<_>, _, _, _) = Default::default();
         work.change(|work| *work = Work::carrying(upload::carried(&chain)));
         let told = Mutex::new(Told { chain, listeners: Vec::new() });
-        let tenure = Arc::new(Tenure { node: node.clone(), epoch, appender, work, told, has_ended, windows });
+        let tenure = Arc::new(Tenure { node: node.clone(), epoch, appender, work, told, has_ended, relay, windows });
         if tenure.work.read(|work| !work.carried.is_empty()) {
             node.spawn(upload::give_up_unclaimed(tenure.clone()));
         }
@@ -108,6 +108,11 @@ impl Term {
                 hints.version = (self.epoch().max(hints.version.0), hints.version.1 + 1);
             }
         });
+    }
+
+    /// Sends the other coordinators a message that the log need not keep. It may be lost, or come twice.
+    pub fn relay(&self, message: Bytes) {
+        self.0.tenure.relay.push(&self.0.tenure.node, message);
     }
 
     /// Says that so many bytes are being sent to others than the ledger's copies. The heartbeats may queue behind them.
@@ -169,6 +174,7 @@ async fn serve(tenure: Arc<Tenure>, freshness: Arc<Freshness>) {
         () = tenure.ended() => {}
         Overtaken(why) = writer::write(&tenure) => tracing::info!("the term of epoch {} has ended: {why}", tenure.epoch),
         () = tender.run() => {}
+        () = tenure.relay.keep_sending(node) => {}
         () = keep_salvaging(&tenure, |request| submit(&tenure, &freshness, request)) => {}
         () = find_fork(&tenure, &tender) => node.spawn(repair(node.clone())),
     }

@@ -8,7 +8,7 @@ use tutti_protocol::{EarlyReply, Hello, JobId, KeySetId, NamedKeys, Order, Repor
 use tutti_records::{BatchId, Change, QueueName};
 
 use crate::workers::Worker;
-use crate::{Note, Refusal, Stats, Workload};
+use crate::{Forwarded, Note, Refusal, Stats, Workload};
 
 /// One connection to a worker. The daemon numbers them, and never uses a number twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -29,6 +29,8 @@ pub enum Event {
     Drain(String),
     /// The ledger has made a write. A new leader first gives all that its term has inherited, before any worker joins.
     Ledger(Change),
+    /// What earlier leaders have forwarded to this coordinator. It comes before any worker joins.
+    Inherited(Forwarded),
     /// Answers [`Action::OpenKeys`].
     KeysOpened { set: KeySetId, workload: Workload },
     /// An upload has begun, for keys that the queue saves batches under. Nothing is promised for it yet. It
@@ -102,6 +104,10 @@ pub enum Action {
     Publish(Box<Publication>),
     /// A worker has deferred a reply. So this batch is not at a standstill, though it may be long until a slice is done.
     Moved { job: JobId },
+    /// Send this to each standby, for [`Forwarded::add`]. It may be lost.
+    Forward(Bytes),
+    /// For the log: so many of this batch's replies have been taken from those that were forwarded.
+    Inherited { job: JobId, replies: usize },
     /// End the term, for this reason, so that another coordinator or a new process takes over.
     StepAside(String),
     /// Something for the log and for a proof's timeline.

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tutti_protocol::{JobId, KeySetId};
 
 /// Several times what a client takes to notice a lost leader and send a full batch again.
-const KEEP_TIME: Duration = Duration::from_secs(15);
+pub(crate) const KEEP_TIME: Duration = Duration::from_secs(15);
 /// The most uploads whose work is kept for each set of keys, so that one queue's push out no other's. A further one
 /// replaces the oldest.
 const JOBS_MAX: usize = 8;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use tutti_ledger::Ledger;
 use tutti_records::Digest;
-use tutti_scheduler::Config;
+use tutti_scheduler::{Config, Forwarded};
 
 use super::ReadAhead;
 use crate::clock::ClockWatch;
@@ -34,4 +34,6 @@ pub(crate) struct TermContext {
     pub read_ahead: ReadAhead,
     pub partials: Arc<Partials>,
     pub head_starts: HeadStarts,
+    /// The replies that other leaders have forwarded since this coordinator's last term began.
+    pub forwarded: Arc<Mutex<Forwarded>>,
 }

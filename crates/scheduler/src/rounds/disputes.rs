@@ -51,7 +51,7 @@ impl ProvingBatch {
         let replies = self.table.replies();
         let mut dropped = TaskSet::NONE;
         for slice in &mut self.slices {
-            let unchecked = replies - slice.missing - slice.confirmed();
+            let unchecked = replies - slice.missing - slice.confirmed() - slice.inherited;
             let given = unchecked.iter().filter(|task| slice.authors[task.index()] == author).collect();
             slice.drop_replies(given);
             slice.unconfirmed.retain(|it| it.sender.author != author);

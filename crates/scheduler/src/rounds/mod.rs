@@ -19,6 +19,7 @@ mod crashers;
 mod cross_check;
 mod disputes;
 mod findings;
+mod inherited;
 mod inquiry;
 mod slice;
 mod sums;
@@ -39,6 +40,7 @@ use tutti_protocol::{
 use self::accusations::Accusation;
 use self::disputes::{FailedTry, UnusedReply};
 use self::findings::Inquiry;
+use self::inherited::Succession;
 pub(crate) use self::inquiry::Ending;
 pub(crate) use self::slice::{Sender, SliceState};
 use self::tries::Tries;
@@ -106,6 +108,7 @@ pub(crate) struct ProvingBatch {
     /// The replies that the combiner has not been shown.
     early_replies: Vec<EarlyReply>,
     inquiry: Inquiry,
+    succession: Succession,
     unused_replies: Vec<UnusedReply>,
     /// The sums that it has taken, kept to show who sent a wrong one.
     sums: Vec<(Author, Sum)>,
@@ -246,7 +249,10 @@ impl ProvingBatch {
 
     pub fn on_inputs(&mut self, inputs: Vec<(SliceId, Bytes)>) {
         for (slice, input) in inputs {
-            self.slices[slice as usize].input.get_or_insert(input);
+            self.slices[slice as usize].input.get_or_insert_with(|| {
+                self.succession.new_inputs.push(slice);
+                input
+            });
         }
     }
 
@@ -295,6 +301,9 @@ impl ProvingBatch {
     fn use_reply(&mut self, slice: SliceId, task: TaskId, reply: Bytes, sender: &Sender, now: Duration) {
         let Sender { author, ref name } = *sender;
         let due = self.due();
+        if !self.slices[slice as usize].summed.contains(task) {
+            self.forward_reply(slice, task, reply.clone());
+        }
         let state = &mut self.slices[slice as usize];
         self.early_replies.push(EarlyReply { slice, task, bytes: reply.clone() });
         Arc::make_mut(&mut state.replies)[task.index()] = reply;
@@ -355,9 +364,13 @@ impl ProvingBatch {
         }
         self.stats.combining_ms += milliseconds(now.saturating_sub(since));
         self.stats.rounds_ms[self.round] += milliseconds(now.saturating_sub(self.round_started_at));
+        if !matches!(verdict, Verdict::Next(_) | Verdict::Proven(_)) && self.disinherit() {
+            return self.replay(now);
+        }
         match verdict {
             Verdict::Next(challenges) => {
                 self.on_challenges(challenges);
+                self.drop_stale_inherited();
                 self.open_round(self.round + 1, now);
             }
             Verdict::Proven(proof) => {
@@ -387,11 +400,15 @@ impl ProvingBatch {
         self.phase = Phase::Collecting;
         self.round_started_at = now;
         self.plan_at = now;
-        let due = self.due();
-        self.slices_open = self.slices.iter().filter(|slice| !(slice.missing & due).is_empty()).count();
+        self.count_open_slices();
         self.note(Note::RoundStarted { job: self.job, round: self.round_name().into() });
         self.effects.push(Effect::RoundOpened);
         self.close_round(now);
+    }
+
+    fn count_open_slices(&mut self) {
+        let due = self.due();
+        self.slices_open = self.slices.iter().filter(|slice| !(slice.missing & due).is_empty()).count();
     }
 
     /// Calls the combiner, if the round has all that it needs.

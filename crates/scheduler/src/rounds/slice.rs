@@ -7,6 +7,7 @@ use bytes::Bytes;
 use tutti_protocol::{RunId, SliceReplies, Tag, Task, TaskId, TaskSet, TaskTable};
 
 use crate::Cause;
+use crate::forwarding::InputDigest;
 use crate::workers::{Author, WorkerId};
 
 #[derive(Debug, Default)]
@@ -25,6 +26,9 @@ pub(crate) struct SliceState {
     pub(super) reported: TaskSet,
     /// The replies that have come as part of a sum.
     pub(super) summed: TaskSet,
+    /// The replies that an earlier leader has forwarded. They have no authors.
+    pub(super) inherited: TaskSet,
+    input_digest: Option<InputDigest>,
     /// Whether it may be in no further sum, since a fault must be traced.
     pub(super) is_itemised: bool,
     /// Shared with the combiner while a round ends.
@@ -86,6 +90,7 @@ impl SliceState {
         tasks.iter().for_each(|task| Arc::make_mut(&mut self.replies)[task.index()] = Bytes::new());
         self.missing |= tasks;
         self.summed -= tasks;
+        self.inherited -= tasks;
         self.co_authors.retain(|&task, _| !tasks.contains(task));
         self.unconfirmed.retain(|it| !tasks.contains(it.task));
     }
@@ -93,6 +98,11 @@ impl SliceState {
     /// The replies that two workers have sent alike.
     pub(super) fn confirmed(&self) -> TaskSet {
         self.co_authors.keys().copied().collect()
+    }
+
+    pub(super) fn input_digest(&mut self) -> Option<InputDigest> {
+        let input = self.input.as_ref()?;
+        Some(*self.input_digest.get_or_insert_with(|| InputDigest::of(input)))
     }
 
     pub fn has_witness(&self) -> bool {

@@ -34,6 +34,7 @@ impl ProvingBatch {
             self.slices[slice as usize].summed |= sum.task;
             self.on_reply(slice, sum.task, if index == 0 { sum.reply.clone() } else { mark.clone() }, sender, now);
         }
+        self.forward(sum.clone());
         self.sums.push((sender.author, sum));
     }
 
@@ -83,7 +84,7 @@ impl ProvingBatch {
         Some(Accusation { author: *author, reason, evidence: sum.slices.clone() })
     }
 
-    fn is_current(&self, sum: &Sum) -> bool {
+    pub(super) fn is_current(&self, sum: &Sum) -> bool {
         let tag = |&slice: &SliceId| self.slices.get(slice as usize)?.tag(self.table.get(sum.task)?);
         sum.slices.iter().map(tag).collect::<Option<Vec<_>>>().map(Tag::of_group) == Some(sum.tag)
     }

@@ -97,6 +97,11 @@ impl World<'_> {
                 }
                 self.publish(index, *publication);
             }
+            Action::Forward(parcel) => self.leading(index).term.relay(parcel),
+            Action::Inherited { job, replies } => {
+                self.trace(|| format!("coordinator {index} inherits {replies} replies of {job:?}"));
+                self.job(index, job).has_inherited = true;
+            }
             Action::StepAside(_) => self.tell_after(index, Duration::ZERO, News::StepAside),
             Action::Note(note) => {
                 self.trace(|| format!("coordinator {index}: {note:?}"));
@@ -194,7 +199,8 @@ impl World<'_> {
         };
         let count = |task| u64::from(if table.summable().contains(task) { sums } else { slices });
         let replies: u64 = table.replies().iter().map(|task| count(task) * table[task].reply_bytes as u64).sum();
-        self.referee.require(charged >= replies, "bytes", || format!("{job:?} is charged less than its replies"));
+        let is_enough = charged >= replies || self.job(index, job).has_inherited;
+        self.referee.require(is_enough, "bytes", || format!("{job:?} is charged less than its replies"));
         let given = self.leading(index).scheduler.queue(queue).expect("a queue with a batch stays").settings;
         self.referee.timed(job, self.scenario.config.settings(&given).deadline, is_late);
     }
