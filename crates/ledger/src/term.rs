@@ -117,7 +117,7 @@ impl Term {
 
     /// Says that so many bytes are being sent to others than the ledger's copies. The heartbeats may queue behind them.
     pub fn note_sending(&self, bytes: usize) {
-        self.0.tenure.node.outflow.change(|outflow| outflow.begin(bytes));
+        self.0.tenure.node.outflow.change(|outflow| outflow.add(bytes));
     }
 
     /// Waits for the term's end.

@@ -245,7 +245,7 @@ async fn write_to(
         let (node, length) = (&tenure.node, bytes.len());
         let mut write =
             (copy != Some(node.options.number)).then(|| Write::begin(&node.outflow, length, copy.is_some()));
-        store.create(name, bytes).await.inspect(|_| write.iter_mut().for_each(|write| write.delivered = length))
+        store.create(name, bytes).await.inspect(|_| write.iter_mut().for_each(|write| write.has_arrived = true))
     };
     let create = async |name: &str, bytes: Bytes| {
         // A name has its chunk's hash. The seal comes after the listing, and its write makes each name in its folder durable.
