@@ -283,6 +283,7 @@ impl Game {
                 Action::Save { job } => self.offered.push(job),
                 Action::Refuse { why, .. } => assert!(matches!(why, tutti_scheduler::Refusal::Shortage(_))),
                 Action::OpenKeys(_) | Action::Disconnect(_) | Action::Note(_) => {}
+                Action::Forward(_) | Action::Inherited { .. } => {}
             }
         }
     }

@@ -43,8 +43,6 @@ pub struct Loss {
     pub wait: f64,
     /// The same, less what the remaining cores need. That allows nothing for building the lost slices' state again.
     pub excess: f64,
-    /// The same, if the replies that are lost with a leader are not counted as work that is needed.
-    pub excess_with_lost_replies: f64,
     /// The wait of the next batch, which has only the remaining workers.
     pub next_wait: f64,
     /// The keys that were fetched for the loss.
@@ -126,19 +124,11 @@ impl Fleet {
         scenario.faults.push((When { batch: WARM_UPS, after }, Fleet::lost_zone(has_leader)));
         let record = run(&scenario)?;
         let slowdown = f64::from(self.workers) / f64::from(self.workers - self.workers.div_ceil(3));
-        let for_the_rest = calm + calm * (1.0 - share) * (slowdown - 1.0);
-        let needed = if has_leader {
-            // The zone's replies are lost with the leader, so all its work is done again, that before the seal too.
-            let whole = Fleet { fill_time: Duration::ZERO, ..*self };
-            calm + if self.fill_time.is_zero() { calm } else { whole.calm_wait(seed)? } * (slowdown - 1.0)
-        } else {
-            for_the_rest
-        };
+        let needed = calm + calm * (1.0 - share) * (slowdown - 1.0);
         let wait = self.wait(&record, WARM_UPS);
         Ok(Loss {
             wait,
             excess: wait - needed,
-            excess_with_lost_replies: wait - for_the_rest,
             next_wait: self.wait(&record, WARM_UPS + 1),
             keys_fetched: record.keys_fetched - record.keys_fetched_at_start,
         })

@@ -139,3 +139,126 @@ impl ProvingBatch {
         had_any
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use tutti_protocol::{JobId, NamedKeys, RunId, Task, TaskSet, TaskTable, Verdict};
+
+    use super::*;
+    use crate::forwarding::Parcel;
+    use crate::rounds::Sender;
+    use crate::{Forwarded, Workload};
+
+    const NOW: Duration = Duration::ZERO;
+    const EARLY: TaskId = TaskId(0);
+    const LATE: TaskId = TaskId(1);
+
+    /// It has two rounds of one task each, and three slices.
+    fn open_batch(job: u64, inputs: &[&'static str]) -> ProvingBatch {
+        let needs = TaskSet::NONE;
+        let task =
+            |round| Task { name: "", round, challenges: round, needs, needs_key: true, cost: 1.0, reply_bytes: 1 };
+        let table = TaskTable::new(vec!["", ""], vec![task(0), task(1)]).with_sums(EARLY.into(), |_| None);
+        let keys =
+            NamedKeys { name: String::new(), manifest: [0; 32], srs: Default::default(), other_folders: Vec::new() };
+        let mut batch = ProvingBatch::new(JobId(job), None, &keys, &Workload::even(table, 3), NOW);
+        batch.on_inputs((0..).zip(inputs.iter().map(|&input| input.into())).collect());
+        batch
+    }
+
+    fn saved_batch() -> ProvingBatch {
+        let mut batch = open_batch(1, &["a", "b", "c"]);
+        batch.on_sealed(None, NOW);
+        batch.on_saved(1, NOW);
+        batch
+    }
+
+    fn sender() -> Sender {
+        Sender { author: Default::default(), name: "".into() }
+    }
+
+    fn draw(batch: &mut ProvingBatch, challenge: &'static str) {
+        batch.on_verdict(batch.attempt, Verdict::Next(vec![challenge.into(); 3]), NOW);
+    }
+
+    /// A leader gets a sum and a single reply while the batch is open, and then the late reply of one slice.
+    fn parcel() -> Bytes {
+        let (mut batch, job) = (open_batch(1, &["a", "b", "c"]), JobId(1));
+        let tag = Tag::of_group([0, 1].map(|slice| Tag::first(RunId { job, slice })));
+        batch.on_sum(Sum { job, task: EARLY, slices: vec![0, 1], tag, reply: "s".into() }, &sender(), NOW);
+        batch.on_reply(2, EARLY, "r".into(), &sender(), NOW);
+        batch.on_sealed(Some(1), NOW);
+        draw(&mut batch, "first");
+        batch.on_reply(0, LATE, "l".into(), &sender(), NOW);
+        Parcel { live: BTreeSet::from([job]), news: vec![(job, batch.set, batch.take_unforwarded().unwrap())] }.encode()
+    }
+
+    fn inheritance(parcels: &[&[u8]]) -> Inheritance {
+        let mut forwarded = Forwarded::default();
+        parcels.iter().for_each(|parcel| forwarded.add(parcel));
+        Inheritance::new(forwarded)
+    }
+
+    fn missing(batch: &ProvingBatch, task: TaskId) -> Vec<bool> {
+        batch.slices.iter().map(|slice| slice.missing.contains(task)).collect()
+    }
+
+    #[test]
+    fn a_late_reply_stays_only_if_its_challenge_is_drawn_again() {
+        for (challenge, is_dropped) in [("first", false), ("other", true)] {
+            let mut batch = saved_batch();
+            batch.inherit(&mut inheritance(&[&parcel(), &parcel()]), NOW);
+            let Some(Effect::Act(Action::Combine { replies, .. })) = batch.effects.last() else {
+                panic!("the first round has all its replies")
+            };
+            assert!(replies.iter().map(|it| it[0].clone()).eq(["s".into(), in_sum(0), "r".into()]));
+            draw(&mut batch, challenge);
+            assert_eq!(missing(&batch, LATE), [is_dropped, true, true]);
+        }
+    }
+
+    #[test]
+    fn another_upload_takes_the_early_replies_whose_inputs_have_all_come_unchanged() {
+        let (mut batch, mut inheritance) = (open_batch(2, &["a"]), inheritance(&[&parcel()]));
+        batch.inherit(&mut inheritance, NOW);
+        assert_eq!(missing(&batch, EARLY), [true; 3]);
+        batch.on_inputs(vec![(1, "b".into()), (2, "changed".into())]);
+        batch.inherit(&mut inheritance, NOW);
+        assert_eq!([EARLY, LATE].map(|task| missing(&batch, task)), [[false, false, true], [true; 3]]);
+        assert_eq!(batch.take_unforwarded().unwrap().inputs.len(), 2, "the next leader inherits them too");
+    }
+
+    #[test]
+    fn a_fault_drops_all_that_was_inherited_and_blames_nobody() {
+        for verdict in [Verdict::Suspect(vec![2]), Verdict::Malformed(vec![(2, EARLY)]), Verdict::Inconsistent] {
+            let mut batch = saved_batch();
+            batch.inherit(&mut inheritance(&[&parcel()]), NOW);
+            batch.on_verdict(batch.attempt, verdict, NOW);
+            assert!(batch.slices.iter().all(|slice| slice.missing == batch.due() | LATE));
+            let blames = |effect: &Effect| matches!(effect, Effect::Convict(..) | Effect::Act(Action::Check { .. }));
+            assert!(batch.doubts.is_empty() && !batch.effects.iter().any(blames));
+        }
+    }
+
+    #[test]
+    fn no_damage_to_a_parcel_crashes_a_leader() {
+        let sound = parcel();
+        for bit in 0..8 * sound.len() {
+            let (mut batch, mut damaged) = (saved_batch(), sound.to_vec());
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            batch.inherit(&mut inheritance(&[&damaged]), NOW);
+            draw(&mut batch, "first");
+            let is_whole =
+                |slice: &crate::rounds::SliceState| slice.missing.contains(EARLY) == slice.replies[0].is_empty();
+            assert!(batch.slices.iter().all(is_whole));
+        }
+    }
+
+    #[test]
+    fn a_standby_forgets_the_batches_that_a_parcel_leaves_out() {
+        let later = Parcel { live: BTreeSet::from([JobId(2)]), news: Vec::new() }.encode();
+        assert!(!inheritance(&[&parcel()]).is_empty() && inheritance(&[&parcel(), &later]).is_empty());
+    }
+}

@@ -25,18 +25,6 @@ fn a_lost_zone_costs_at_most_two_seconds_more_than_its_cores_and_moves_no_key() 
     });
 }
 
-#[test]
-#[should_panic(expected = "known issue: the leader's replies are lost with its zone")]
-fn the_leaders_zone_costs_at_most_two_seconds_more_than_the_rest_of_the_batch_needs() {
-    for (fleet, share) in fleets().into_iter().rev().flat_map(|fleet| [0.9, 0.5, 0.1].map(|share| (fleet, share))) {
-        let loss = fleet.lose_zone(0, share, true).unwrap();
-        assert!(
-            loss.excess_with_lost_replies <= 2.0,
-            "known issue: the leader's replies are lost with its zone: {loss:?}"
-        );
-    }
-}
-
 const LOSSY: SlowPath = SlowPath { loss: 0.2, ..SlowPath::SOUND };
 const NARROW: SlowPath = SlowPath { bytes_per_second: 1e5, ..SlowPath::SOUND };
 
