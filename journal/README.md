@@ -111,6 +111,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [A leader that cannot save is replaced by a standby that can](leader-that-cannot-save.md) | a heartbeat needs far less than a save does | probes twice a second |
 | [The settler replaces an abandoned transaction with a call that changes nothing](withdrawals.md) | a settled batch cannot be undone | a batch may bid only half of each cap |
 | [A slow leader gives way to a far quicker one](slow-leader.md) | a slow zone kept its heartbeats going, and every save and round crossed its path | a leader that only loses packets stays for half a minute |
+| [The leader forwards its replies to the standbys](forwarding.md) | a third of the workers are lost with the leader, and all their work was done again | a few MB for each batch to each standby, and a hash of each input |
 | [Most coordinators depose a leader after 0.35 s, and none counts its own stalls](takeover.md) | each tenth of a second with no leader is a tenth on the worst wait | coordinators need round trips under 0.3 s |
 | [A fault is a limit only if two runs look the same and need different answers](limits.md) | three bugs had been called unavoidable | each limit needs its argument |
 | [Published proofs chain, and a batch can be cancelled](chain.md) | no contract accepts a proof that is built on a failed batch | clients must keep their batches in order |

@@ -64,6 +64,16 @@ A partial upload is found by the digest of its token, its queue, and its id or k
 A coordinator that answers at once but takes a body slowly looks just like a slow link of the client's. A second copy of the batch would tell them apart, but it would replace the first copy's job at the leader.
 So the client sends another coordinator a MiB of zeros, and moves if that goes twice as fast.
 
+A trial that has timed out is still sent whole, from the socket's buffer. So a client with a slow link of its own [spent a quarter more bytes, or worse](takeover-checks.md#links-with-no-fault). A full trial now follows only
+a first one that has kept up with the upload, and that has a sixteenth of the upload's last period. Batches of 12 MiB shared 20 Mbit/s, and the two clients ran side by side:
+
+| Clients | With full trials at once | Now | With no trials, at 7d0ced82 |
+|---|---|---|---|
+| 3 | 19.0 and 18.8 s; 1.25 bodies each | 16.2 and 16.5 s; 1.06 and 1.09 | 16.0 s; 1.05 |
+| 5 | 35.1 s; 1.38 | 26.9 s; 1.06 | not run |
+
+The price is that the first trial has 62 ms, so with longer round trips only a later period's can pass.
+
 ## The job is new
 
 We had planned to go on under the same job. That is unsafe. Workers may hold inputs from the bytes beyond the offset, where the client may now send others, and their sound replies would then convict them. With a named id

@@ -40,9 +40,30 @@ The three changes of the second row were not timed apart.
 **An uneven archive.** With calls of 0 to 60 ms for everybody, the simulator changed its leader in one calm run of three. Each side was judged by the quicker of its last two probes, and a standby's was often near zero.
 A standby now holds the leader's quicker probe against its own slower one.
 
-**Still open: a leader that fills its own link.** Its heartbeats queue behind the bodies, and each successor is as slow once it leads. With 100 Mbit/s, a FIFO of 50 to 250 ms and two clients with batches of 20 MiB, the leader changed four or five times in 30 s.
-One change was for plain silence, which no gap limits. Waits were 13 to 17 s, where the link allows 7. At 1 Gbit/s, with a FIFO of 12 ms, 27 batches of 40 MiB caused no change. The earlier design was not tried on such a link.
-A leader could say in its heartbeat that it is sending bodies, but a slow zone's leader sends them too.
+## A leader that fills its own link
+
+Its heartbeats queue behind its bodies, and each successor is as slow once it leads. So the lead went round. **Now a heartbeat gives its sender's *backlog*:** the time that its bodies and inputs may still take, at half the best rate
+that its link has shown in this term (`ledger/src/outflow.rs`). The others take that off its round trips, and allow half as much more silence, up to 1 s. Small calls also have connections of their own: a heartbeat had to dial
+whenever chunks had taken the pool's.
+
+Each coordinator's way out had this rate and this FIFO, and two clients sent batches for 30 s, on a busy host.
+
+| Link | Changes of leader, before | Now | Waits, before | Now | The link allows |
+|---|---|---|---|---|---|
+| 100 Mbit/s, 250 ms, 20 MiB | 4 or 5 | 0 | 12 to 17 s | 8.6 to 9.5 s | 6.7 s |
+| The same with members, 50 ms | not run | 0 | | 15.3 s | 13.4 s, if their leader shares the link |
+| 20 Mbit/s, 300 ms, 8 MiB | 5 in 12 s | 0 in three runs | 35 s | 10 to 40 s | 13.4 s |
+
+The last row's waits stay long, since a client that has had no answer sends a second copy, which the leader saves too.
+On a virtual clock, a leader whose link of 5 Gbit/s turns slow, narrow or both is accused within 0.7 s while it sends. The price is paid in a term that has saved no large body yet: its link counts as 16 Mbit/s, so a slow zone is left only when the bodies pause, or move more slowly than half of that.
+
+| Option | Why not |
+|---|---|
+| Excuse any leader that is sending bodies | A slow zone's leader sends them all the time |
+| Pace the bodies by the heartbeats' delay, as LEDBAT does | A leader in a narrow zone would pace itself too, and never seem slow |
+| Tell the two directions' delays apart | A zone that is only narrow delays one direction, just as a full link does |
+| Learn from a change of leader that gained nothing | It costs one needless change, and a zone that was slow for a moment would teach the wrong lesson |
+| A deadline for each chunk, in place of one leaky bucket | Built first. At 20 Mbit/s the lead moved once in one run, probably since TCP starved one chunk while others passed it |
 
 ## The earlier design, on etcd
 

@@ -81,7 +81,7 @@ The 5,200 keys are nearly all the successors' own. A lost zone now moves 800 key
 ## Would forwarding the replies to the standbys still gain?
 
 Yes. When the leader's zone is cut off, the worst wait is 8.85 s, and 9.17 s in the worst seed. If the same scheduler goes on after a pause of 0.45 s, as a standby with every reply would at best, those are 7.51 and 8.16 s. The busiest worker's bytes fall from 53 KB to 34 KB.
-So up to 1.3 s is left. It was not built. It is the next step, since the slowest seeds are those whose fault comes late in a proof, when the most replies are lost.
+So up to 1.3 s was left, most of it in seeds whose fault comes late in a proof. [It has since been built](forwarding.md).
 
 ## What failed
 

@@ -32,7 +32,7 @@ Four chained batches of `rollup`, of 2,000 payments and 1.2 MB, lost their leade
 | Link | What happened |
 |---|---|
 | Each coordinator sends 1 Gbit/s, through a FIFO of 12 or 60 ms | No change of leader, in 57 batches of 40 MiB |
-| The same at 100 Mbit/s | [The lead goes round](slow-leader.md#the-design) |
+| The same at 100 Mbit/s | The lead went round. [That is fixed](slow-leader.md#a-leader-that-fills-its-own-link) |
 | The same at 20 Mbit/s, with 300 ms | Five changes in 12 s. Two batches of 8 MiB took 35 s, where the link allows 13.4 |
 | 10% of the packets between coordinators are lost | One change in a minute, as with the earlier half second of silence |
 | A sound link, and members, for 18 minutes beside builds and tests | No change of leader, in 988 batches at a load of up to 348. No zone was left out |
@@ -41,7 +41,7 @@ Four chained batches of `rollup`, of 2,000 payments and 1.2 MB, lost their leade
 
 The last row is the price of [the trials](resuming.md#when-the-client-turns), which came after d09cc4b6: that commit's client takes 16 s too. The first guess was that a trial beats one slow second of the upload, and so brings a second copy.
 That was wrong: the crate made one attempt in each of 75 uploads, and comparing a trial with the upload's mean speed gained nothing. The extra bytes match two to four trials of 1 MiB. A trial that has timed out is probably sent all the same,
-from the socket's buffer. The command's worst figure, 1.7, was not traced. A bound on the trials' share of a batch was not tried.
+from the socket's buffer. The command's worst figure, 1.7, was not traced. The trials have since been bounded.
 
 ## The ledger's mend
 

@@ -114,7 +114,10 @@ impl Node {
             forwarded: Arc::default(),
         });
         let forwarded = context.forwarded.clone();
-        context.ledger.on_relayed(move |parcel| forwarded.lock().add(parcel));
+        context.ledger.on_relayed(move |parcel| {
+            forwarded.lock().add(parcel);
+            tracing::debug!(bytes = parcel.len(), "was forwarded replies");
+        });
         Ok(Node {
             context,
             connector,

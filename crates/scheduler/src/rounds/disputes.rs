@@ -195,12 +195,14 @@ impl ProvingBatch {
     /// The combiner has found that a copy constraint between two slices does not hold. The coordinator's check of the
     /// whole batch will say which.
     pub(super) fn on_inconsistent(&mut self, now: Duration) {
-        if self.inquiry.is_batch_valid() {
-            // The check passed the batch and the combiner did not. No reply can be trusted, so every slice is redone.
-            self.dispute(&(0..self.slices.len() as SliceId).collect::<Vec<_>>(), false, now);
-        } else {
+        if !self.inquiry.is_batch_valid() {
             self.phase = Phase::Checking;
             self.request_check(None);
+        } else if self.has_inherited_replies() {
+            self.disinherit(now);
+        } else {
+            // The check passed the batch and the combiner did not. No reply can be trusted, so every slice is redone.
+            self.dispute(&(0..self.slices.len() as SliceId).collect::<Vec<_>>(), false, now);
         }
     }
 

@@ -3,7 +3,7 @@
 //! An inherited reply goes into the batch at once, so that no worker is asked for it. The rounds then run from the first, as far as
 //! their replies are in. A reply that turns out to be for other challenges is dropped when those are drawn.
 //!
-//! An inherited reply has no author. So if the combiner finds any fault, nobody is blamed: all such replies are dropped, and the
+//! An inherited reply has no author. So if the combiner finds fault with any reply, nobody is blamed: all such replies are dropped, and the
 //! batch goes on as if nothing had been forwarded.
 
 use std::sync::Arc;
@@ -131,12 +131,15 @@ impl ProvingBatch {
         }
     }
 
-    /// Drops every inherited reply, and returns whether there was any. The caller must then have the rounds replayed.
-    pub(super) fn disinherit(&mut self) -> bool {
-        let had_any = self.slices.iter().any(|slice| !slice.inherited.is_empty());
+    pub(super) fn has_inherited_replies(&self) -> bool {
+        self.slices.iter().any(|slice| !slice.inherited.is_empty())
+    }
+
+    /// Drops every inherited reply, and has the rounds replayed.
+    pub(super) fn disinherit(&mut self, now: Duration) {
         self.slices.iter_mut().for_each(|slice| slice.drop_replies(slice.inherited));
         self.succession.inherited.clear();
-        had_any
+        self.replay(now);
     }
 }
 
@@ -236,8 +239,9 @@ mod tests {
             let mut batch = saved_batch();
             batch.inherit(&mut inheritance(&[&parcel()]), NOW);
             batch.on_verdict(batch.attempt, verdict, NOW);
+            batch.on_checked(None, Ok(()), NOW);
             assert!(batch.slices.iter().all(|slice| slice.missing == batch.due() | LATE));
-            let blames = |effect: &Effect| matches!(effect, Effect::Convict(..) | Effect::Act(Action::Check { .. }));
+            let blames = |effect: &Effect| matches!(effect, Effect::Convict(..) | Effect::Suspend(_));
             assert!(batch.doubts.is_empty() && !batch.effects.iter().any(blames));
         }
     }

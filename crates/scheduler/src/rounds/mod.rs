@@ -364,9 +364,6 @@ impl ProvingBatch {
         }
         self.stats.combining_ms += milliseconds(now.saturating_sub(since));
         self.stats.rounds_ms[self.round] += milliseconds(now.saturating_sub(self.round_started_at));
-        if !matches!(verdict, Verdict::Next(_) | Verdict::Proven(_)) && self.disinherit() {
-            return self.replay(now);
-        }
         match verdict {
             Verdict::Next(challenges) => {
                 self.on_challenges(challenges);
@@ -379,9 +376,10 @@ impl ProvingBatch {
                 self.stop_checks(|_| true);
                 self.effects.push(Effect::Ended(Outcome::Proof(proof)));
             }
+            Verdict::Inconsistent => self.on_inconsistent(now),
+            _ if self.has_inherited_replies() => self.disinherit(now),
             Verdict::Malformed(replies) => self.on_malformed(&replies, now),
             Verdict::Suspect(slices) => self.dispute(&slices, true, now),
-            Verdict::Inconsistent => self.on_inconsistent(now),
             Verdict::Untraced(slices) => {
                 self.itemise(&slices);
                 self.replay(now);

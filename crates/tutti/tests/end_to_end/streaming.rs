@@ -294,6 +294,29 @@ async fn a_client_streams_payments_past_a_killed_leader_and_a_paused_one() {
 }
 
 #[tokio::test]
+async fn replies_outlive_the_leader_and_the_worker_that_had_them() {
+    let mut cluster = start(&format!("--coordinators 3 --workers 1 {ALWAYS_ADMIT}")).await;
+    let (mut writer, upload) = cluster.client.open_batch("streamed", false);
+    let upload = tokio::spawn(upload);
+    writer.write(cluster.generate_early(1, Poison::Harmless).into());
+    early_work_is_done(&cluster).await;
+    eventually("both standbys have replies", async || {
+        let leader = cluster.leader().await;
+        cluster.names("coordinator").iter().all(|it| *it == leader || cluster.log(it).contains("was forwarded replies"))
+    })
+    .await;
+    let (early, leader) = (tasks_computed(&cluster), cluster.leader().await);
+    cluster.end("worker-0", Signal::KILL).await;
+    cluster.end(&leader, Signal::KILL).await;
+    cluster.restart("worker-0", &[]);
+    writer.seal();
+    cluster.proof(upload.await.unwrap().unwrap().batch_id).await;
+    let all = tasks_computed(&cluster);
+    assert!(early.iter().any(|(task, count)| all[task] == *count), "every task was computed again: {all:?}");
+    assert!(early.iter().any(|(task, count)| all[task] > *count), "the logs lack the first tasks, or the second");
+}
+
+#[tokio::test]
 async fn a_batch_that_is_open_while_the_keys_change_is_proven_under_keys_that_it_fits() {
     let cluster = start("--workers 2 --worker-memory 256").await;
     let other_circuit = "--circuit random-plain --slices 4 --rows-log2 7";

@@ -1,0 +1,37 @@
+# The leader forwards its replies to the standbys
+
+*2027-01-10.*
+
+**Each reply that the leader accepts goes to the standbys within about 20 ms, outside the log. A new leader puts those replies into its batches before it plans, and drops them all if the combiner finds any fault.**
+In the simulator, the worst wait through the loss of the leader's zone falls from 9.8 s to 9.1 s, and the busiest worker's bytes from 54 KB to 36 KB.
+
+## What was done again
+
+Workers keep their replies and their inputs, and a new leader already asked them again. So a lone leader's death repeated no task, and cost only the replay's bytes.
+But a zone takes a third of the workers with it. All their MSMs were repeated, of the finished rounds and of the next batch's early work, and the replay waited for them round by round.
+With the replies, a stand-in rebuilds only the witness and the polynomials.
+
+## The design
+
+| Question | Answer | Rejected |
+|---|---|---|
+| What is forwarded | Replies and sums, with their tags | Only those of the leader's zone: the others spare the replay's bytes. The challenges too: the new leader draws them itself in a few ms, and so checks them |
+| When a reply is taken | All at once, before the first plan. One whose tag does not fit its challenge is dropped when that is drawn | Round by round: the first plan would ask for later rounds' replies, only to take those orders back |
+| An upload that was open | It gets a new job. So its early replies are matched by the digests of their inputs | [Going on under the same job](resuming.md#the-job-is-new), which is unsafe |
+| Who is blamed for a wrong one | Nobody. At any fault all are dropped, and the batch is where it would have been without them | Forwarding the authors: a standby's bad bit would convict a sound worker |
+| How they travel | One call at a time to each standby, with all that has waited. A failed call is not repeated | In the heartbeats, whose round trips they would lengthen. In the log, which would sync them |
+| When a standby forgets | Each parcel lists the batches that still matter | A message for each batch's end, which can be lost |
+
+A proof is verified before it is published, so no forwarded reply can make it wrong. Workers send nothing new.
+
+## The gain
+
+`tutti-simulator slots --faults zone --from 1000 --seeds 20`: sixteen rollups on 72 machines, whose leader's zone turns slow at a random moment, and is then lost. Each cell is the mean of the seeds, and the worst.
+
+| | Before | With forwarded replies |
+|---|---|---|
+| The largest rollup's worst wait, in s | 8.59, 9.77 | **8.25, 9.11** |
+| The others' worst | 5.28, 7.23 | 4.76, 5.25 |
+| The busiest worker's KB for a proof | 38.8, 53.6 | 32.3, 35.7 |
+
+[The bound](tail.md#would-forwarding-the-replies-to-the-standbys-still-gain) was 1.3 s, for a zone that is cut off at once. The mean gains less, since in most seeds the slowest batch is now a later one, which two zones prove with no takeover at all.
