@@ -18,7 +18,6 @@ use crate::heartbeat::Gossip;
 use crate::label::{self, Label, Labelled};
 use crate::layout::{self, CHAIN, LABEL, Position};
 use crate::pack::Index;
-use crate::relay::OnRelayed;
 use crate::waiting::Signal;
 
 /// A mirror that has just started may have an old disk. Until it has caught up, or for this long, it counts only when all
@@ -26,6 +25,8 @@ use crate::waiting::Signal;
 const SETTLING: Duration = Duration::from_secs(10);
 /// A write that takes longer than this is reported as a hung disk.
 const HUNG_AFTER: Duration = Duration::from_secs(2);
+
+type OnRelayed = dyn Fn(&[u8]) + Send + Sync;
 
 pub struct Mirror {
     number: u8,

@@ -12,8 +12,6 @@ use crate::waiting::{PATIENCE, Signal, within};
 /// What may wait for one coordinator. Any more is dropped.
 const WAITING_BYTES_MAX: usize = 8 << 20;
 
-pub type OnRelayed = dyn Fn(&[u8]) + Send + Sync;
-
 /// By the other coordinators' numbers: the messages that wait, and their bytes.
 #[derive(Default)]
 pub struct Relay(Signal<BTreeMap<u8, (Vec<Bytes>, usize)>>);
