@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tutti_records::LedgerId;
-use tutti_store::{Endpoint, Fault, Store};
+use tutti_store::{Endpoint, Fault, Lane, Store};
 
 use crate::heartbeat::{Heartbeat, Known};
 use crate::label::Label;
@@ -91,7 +91,12 @@ pub struct Encoded<T>(pub T);
 #[async_trait]
 impl Answers for Encoded<Arc<dyn Endpoint>> {
     async fn answer(&self, call: Addressed) -> Result<Answer, Fault> {
-        decode(&self.0.call(encode(&call)).await?).unwrap_or_else(|| Err(garbled()))
+        let answer = match call.call {
+            Call::Append { .. } | Call::Head | Call::Beat(_) => self.0.call_in(Lane::Urgent, encode(&call)),
+            Call::Relay(_) => self.0.call_in(Lane::Bulk, encode(&call)),
+            _ => self.0.call(encode(&call)),
+        };
+        decode(&answer.await?).unwrap_or_else(|| Err(garbled()))
     }
 }
 

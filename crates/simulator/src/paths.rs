@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{Instant, sleep, sleep_until};
-use tutti_store::{Endpoint, Fault, Store};
+use tutti_store::{Endpoint, Fault, Lane, Store};
 
 use crate::disk::Disk;
 use crate::{Defect, Outage, Scenario, SlowPath};
@@ -23,6 +23,8 @@ const FLAKY_SHARE: f64 = 0.15;
 /// What all coordinators share.
 pub struct Paths {
     rng: ChaCha8Rng,
+    /// For forwarded replies. With draws of their own, runs that differ only in those meet the same delays and faults.
+    bulk_rng: ChaCha8Rng,
     error_chance: f64,
     archive_round_trip_max: Duration,
     mirror_round_trip_max: Duration,
@@ -64,6 +66,7 @@ impl Paths {
     pub fn new(scenario: &Scenario, seed: u64) -> Paths {
         Paths {
             rng: ChaCha8Rng::seed_from_u64(seed),
+            bulk_rng: ChaCha8Rng::seed_from_u64(!seed),
             error_chance: scenario.network.store_errors,
             archive_round_trip_max: scenario
                 .archive
@@ -78,6 +81,7 @@ impl Paths {
         let now = Instant::now();
         Paths {
             rng: ChaCha8Rng::seed_from_u64(0),
+            bulk_rng: ChaCha8Rng::seed_from_u64(0),
             error_chance: 0.0,
             archive_round_trip_max: Duration::ZERO,
             mirror_round_trip_max: Duration::ZERO,
@@ -100,21 +104,11 @@ impl Paths {
         (now < until).then(|| until.min(now + path.delay + path.retransmissions(&mut self.rng)))
     }
 
-    /// How long a call takes, and what becomes of it.
-    fn draw(&mut self, round_trip_max: Duration, error_chance: f64) -> (Duration, Fate) {
-        let time = round_trip_max.mul_f64(self.rng.random());
-        if !self.rng.random_bool(error_chance) {
-            return (time, Fate::Answered);
-        }
-        let late = Fate::Late(LATENESS_MAX.mul_f64(self.rng.random()));
-        (time, [Fate::Twice, Fate::Lost, Fate::AnswerLost, late][self.rng.random_range(0..4)])
-    }
-
     fn draw_for_archive(&mut self, adds_bytes: bool) -> (Duration, Fate) {
         let (now, (outage, until)) = (Instant::now(), self.outage);
         let outage = Some(outage).filter(|_| now < until);
         let flaky_share = if matches!(outage, Some(Outage::Flaky)) { FLAKY_SHARE } else { 0.0 };
-        let (time, fate) = self.draw(self.archive_round_trip_max, self.error_chance.max(flaky_share));
+        let (time, fate) = draw(&mut self.rng, self.archive_round_trip_max, self.error_chance.max(flaky_share));
         match outage {
             Some(Outage::Down) => (time, Fate::Lost),
             _ if adds_bytes && now < self.full_until => (time, Fate::Full),
@@ -123,6 +117,16 @@ impl Paths {
             _ => (time, fate),
         }
     }
+}
+
+/// How long a call takes, and what becomes of it.
+fn draw(rng: &mut ChaCha8Rng, round_trip_max: Duration, error_chance: f64) -> (Duration, Fate) {
+    let time = round_trip_max.mul_f64(rng.random());
+    if !rng.random_bool(error_chance) {
+        return (time, Fate::Answered);
+    }
+    let late = Fate::Late(LATENESS_MAX.mul_f64(rng.random()));
+    (time, [Fate::Twice, Fate::Lost, Fate::AnswerLost, late][rng.random_range(0..4)])
 }
 
 /// One run of a coordinator's process, as the source of calls.
@@ -200,9 +204,14 @@ pub struct ToMirror {
 #[async_trait]
 impl Endpoint for ToMirror {
     async fn call(&self, request: Bytes) -> Result<Bytes, Fault> {
+        self.call_in(Lane::Usual, request).await
+    }
+
+    async fn call_in(&self, lane: Lane, request: Bytes) -> Result<Bytes, Fault> {
         let draw = {
             let paths = &mut *self.caller.paths.lock();
-            paths.draw(paths.mirror_round_trip_max, paths.error_chance)
+            let rng = if lane == Lane::Bulk { &mut paths.bulk_rng } else { &mut paths.rng };
+            draw(rng, paths.mirror_round_trip_max, paths.error_chance)
         };
         let act = || {
             let (paths, mirror, request) = (self.caller.paths.clone(), self.mirror, request.clone());

@@ -61,6 +61,22 @@ pub trait Store: Send + Sync {
 pub trait Endpoint: Send + Sync {
     /// A call that fails, or is dropped, may still be carried out later. Calls do not wait for each other.
     async fn call(&self, request: Bytes) -> Result<Bytes, Fault>;
+
+    /// The same, for a call that must not wait for a connection behind the usual ones, or must not make them wait.
+    async fn call_in(&self, _lane: Lane, request: Bytes) -> Result<Bytes, Fault> {
+        self.call(request).await
+    }
+}
+
+/// Calls in different lanes share no connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// Heartbeats and the log's entries, of which few are under way at once.
+    Urgent,
+    /// Any other small call.
+    Usual,
+    /// Large calls, and those that nobody waits for.
+    Bulk,
 }
 
 /// Why a call failed. The text never holds an object's name, since bodies' names hold their hashes.

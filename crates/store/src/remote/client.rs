@@ -16,9 +16,9 @@ use tutti_net::Socket;
 
 use super::frame;
 use super::tls::{HANDSHAKE_TIME_MAX, Tls};
-use crate::{Endpoint, Fault};
+use crate::{Endpoint, Fault, Lane};
 
-/// Requests above this size have their own places and connections, so that a body's chunks never hold up a heartbeat or an append.
+/// Requests above this size take the bulk lane, so that a body's chunks hold up no small call.
 const SMALL_BYTES_MAX: usize = 256 << 10;
 const SMALL_CALLS_MAX: usize = 96;
 const LARGE_CALLS_MAX: usize = 32;
@@ -33,6 +33,7 @@ const CONNECT_TIME_MAX: Duration = Duration::from_secs(3);
 
 /// The endpoint at an address. A call has no limit in time: its caller sets one.
 pub struct Remote {
+    urgent_calls: Arc<Pool>,
     small_calls: Arc<Pool>,
     large_calls: Arc<Pool>,
 }
@@ -61,15 +62,27 @@ impl Remote {
                 dropped_calls: Semaphore::new(DROPPED_CALLS_MAX),
             })
         };
-        Self { small_calls: pool(SMALL_CALLS_MAX), large_calls: pool(LARGE_CALLS_MAX) }
+        Self {
+            urgent_calls: pool(SMALL_CALLS_MAX),
+            small_calls: pool(SMALL_CALLS_MAX),
+            large_calls: pool(LARGE_CALLS_MAX),
+        }
     }
 }
 
 #[async_trait]
 impl Endpoint for Remote {
     async fn call(&self, request: Bytes) -> Result<Bytes, Fault> {
+        self.call_in(if request.len() <= SMALL_BYTES_MAX { Lane::Usual } else { Lane::Bulk }, request).await
+    }
+
+    async fn call_in(&self, lane: Lane, request: Bytes) -> Result<Bytes, Fault> {
         let request = frame::bounded(request)?;
-        let chosen = if request.len() <= SMALL_BYTES_MAX { &self.small_calls } else { &self.large_calls };
+        let chosen = match lane {
+            Lane::Urgent => &self.urgent_calls,
+            Lane::Usual => &self.small_calls,
+            Lane::Bulk => &self.large_calls,
+        };
         let _place = chosen.places.acquire().await;
         let (pool, (mut caller, answer)) = (chosen.clone(), oneshot::channel());
         tokio::spawn(async move {
