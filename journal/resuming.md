@@ -37,7 +37,10 @@ The last two columns are for a kill at the seal. *Stored* is what the two surviv
 
 - **Resuming alone gains no time at 1 Gbit/s.** We had expected 0.3 s. But the split of the whole body takes as long as sending it, and ran beside that. Resuming is what lets the standby's split be used.
 - **A kill at the seal still added 1.4 s, and 1.0 s in the other row, against an aim of 0.7 s.** That was not explained. In a traced run of four kills with a fill of 2 s, the median from the seal to the id was 0.51 s, and the worst 1.19 s.
-  There, 0.06 to 0.49 s passed between the term's start and the use of the standby's split. In that time the prefix is hashed up to five times, by the client and two coordinators. Time this on a quiet machine first.
+  There, 0.06 to 0.49 s passed between the term's start and the use of the standby's split. In that time the prefix is hashed up to five times, by the client and two coordinators.
+
+**On a quiet machine the aim is met,** so that miss was the load's. With a fill of 2 s and 21 trials of each, a kill at the seal added 0.22 to 0.38 s at the medians of three runs, and 0.52 s at worst. A freeze added 0.52 to 0.54 s, and 0.60 s at worst.
+A kill's id comes after 0.25 to 0.39 s. In the logs of a busier run, 0.1 to 0.27 s passed from the term's start to the standby's split, and 0.07 to 0.11 s more to the save. So hashing the prefix is the largest part that is left.
 
 ## What the client says
 

@@ -17,8 +17,10 @@ With members, their leader is first moved to that machine. *Zone* also freezes a
 
 ## Results
 
-[The figures](../bench/results/figures.md#the-loss-of-the-leader) are for 8 tiny slices. **The medians meet the aim. The worst waits meet it with a folder, and miss it twice with members,** by 52 and 213 ms.
-No quiet machine was to be had, so every run shared 32 cores with builds and tests. With the default batch, at 4 to 7 busy threads a core, calm waits ranged up to 3.2 s, and that noise hides the worst that a fault adds.
+[The figures](../bench/results/figures.md#the-loss-of-the-leader) are for 8 tiny slices, on a quiet machine. **All 126 trials added under 0.5 s.**
+With 2 to 5 busy threads for each core, the medians were nearly the same, but the worst were 710 ms with a folder, and 1,052 and 1,213 ms with members. So those two misses were probably the machine's: calm batches took up to 1.1 s there.
+
+Every run below shared 32 cores with builds and tests. With the default batch, at 4 to 7 busy threads a core, calm waits ranged up to 3.2 s, and that noise hides the worst that a fault adds.
 Each cell is the median and the worst of 20 trials, in ms.
 
 | The default batch | Added, with a folder | With members | The first round starts, with a folder | With members |
@@ -56,7 +58,7 @@ Detection is thus four fifths of what is left.
 | The client and a forwarding standby turn to the new leader at its first word | 691 to 1,003 ms added to a batch that was not yet saved | about 380 with a folder | with the steps above |
 
 **A wrong guess.** I blamed the client's hedge delay when unsaved batches waited 270 ms longer with members. But `tutti submit` looked for the leader by asking for the status, and the status waits 250 ms for a frozen member.
-All 21 trials that struck at the client's start showed that. The figures include it, though the client now goes by the role that `/readyz` gives. The worst trial with a killed member led only after 734 ms, and was not traced.
+All 21 trials that struck at the client's start showed that. The figures include it, though the client now goes by the role that `/readyz` gives. On the quiet machine a standby bids 21 ms after a kill, and leads after 0.26 to 0.29 s, which is the members' own election.
 
 ## What the quick detection costs
 
