@@ -27,6 +27,10 @@ The times are of one core of a busy machine, on three random blobs each.
 - **The gas estimate was sent as the limit.** A request costs more once the queue is not empty, so another user's request could have made ours run out of gas. The limit now has half as much again.
   A first test of that race passed without the fix: the very first request fills empty storage, and so overestimates.
 - **`fetch` rewrote `keys.json` from whatever events the node gave.** A node that had pruned its receipts would have emptied a good archive. The count of events must now equal the contract's `tail`.
+- **The search for the first event began in the middle of the chain,** which a node may have dropped (EIP-4444). A refusal now counts as "earlier", and the one block before the answer confirms that.
+- **After a disagreement on the nonce, the wallet said "check your balance".** That balance is the same liar's. A later nonce settles only after the earlier one, so it now says to count the payment as made.
+- **A recent state did not stand in for the old part of an archive,** though the design promised that. `fetch --after` takes only the later batches.
+- **The first lock file failed `npm ci`.** It was only ever installed over, and lacked the KZG library's packages for other platforms, which its newest version could not be had with. The version before has them all.
 
 ## What is not known
 

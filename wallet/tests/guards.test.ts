@@ -73,7 +73,7 @@ describe("the wallet", { concurrency: true }, () => {
     // It keeps a payment that it says it has refused, and invites the user to try again.
     sequencer.answer = () => [422, { detail: "try again\u001b[2J" }];
     await alice.fails(pay, /422: "try again\?\[2J"\. The payment may still take effect, until another uses nonce 0/);
-    await refuses({ nonce: 1 }, /next nonce is 0, but the sequencer says 1/);
+    await refuses({ nonce: 1 }, /next nonce is 0, but the sequencer says 1.*count it as made/);
 
     // An honest retry sends the very same operation, also after an answer that says to wait.
     sequencer.answer = () => (sequencer.seen.length === 2 ? [503, {}] : [200, { block: 1 }]);
@@ -193,6 +193,7 @@ describe("the wallet", { concurrency: true }, () => {
       ["install -m 644 alice.key open.key; tutti-wallet sign-up 1 --key-file open.key", /chmod 600/],
       [`tutti-wallet sign-up 1 --contract ${bob.address}`, /has no rollup at/],
       [`tutti-wallet sign-up 1 --rpc ${broken.url}/${key}`, /does not answer/],
+      ["tutti-wallet withdraw 0", /would only cost the fee/],
       ["tutti-wallet escape --refunds-only", /not frozen/],
       ["tutti-wallet escape", /pipe in what/],
       [`echo '{"index": 1}' | tutti-wallet escape`, /no valid `balance`/],

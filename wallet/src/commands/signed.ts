@@ -33,6 +33,7 @@ export async function pay(wallet: Wallet, url: URL, to: Recipient, amount: bigin
 }
 
 export async function withdraw(wallet: Wallet, url: URL, amount: bigint, terms: Terms): Promise<void> {
+  if (amount === 0n && terms.nonce === undefined) throw new Problem("a withdrawal of nothing would only cost the fee");
   const promise = await submit(wallet, url, { kind: "withdrawal", amount }, terms);
   console.log(`Withdrew ${ether(amount)}, ${promise}. Once that is settled, claim it.`);
 }
@@ -73,13 +74,11 @@ async function submit(wallet: Wallet, url: URL, intent: Intent, terms: Terms): P
   return `with a fee of ${ether(feeGwei)} and nonce ${nonce}, in the sequencer's block ${block}`;
 }
 
+/** A later nonce can be settled only after this one is, so the advice needs no balance, which the sequencer could make up. */
 function disagreement(counted: number, told: number): string {
-  const cause =
+  const advice =
     told > counted
-      ? "An operation that seemed to fail may have taken effect, or you signed elsewhere"
+      ? "If an operation seemed to fail, count it as made, whatever balance the sequencer shows, and do not repeat it"
       : "It has dropped operations that it had promised, and they stay valid until others use their nonces";
-  return (
-    `this wallet's next nonce is ${counted}, but the sequencer says ${told}. ${cause}. ` +
-    `Check your balance, and to go on give --nonce ${told}`
-  );
+  return `this wallet's next nonce is ${counted}, but the sequencer says ${told}. ${advice}. For a new operation, give --nonce ${told}`;
 }
