@@ -155,10 +155,10 @@ impl Planner<'_> {
 
     /// Whether no other holder could be a better choice than its home, for a slice that nobody has begun.
     fn is_best(&self, slice: SliceId, home: WorkerId) -> bool {
-        let (view, forecast) = (&self.view, self.forecast(home));
+        let view = &self.view;
         let is_in_doubt = view.authors.is_some() || !view.slice_doubts.is_empty() || !view.unconfirmed.is_empty();
-        let is_ready = forecast.availability == Availability::Available && forecast.doubts == 0 && !forecast.is_full();
-        is_ready && !is_in_doubt && self.holders(slice).any(|holder| holder == home)
+        let is_ready = |it: &Forecast| it.availability == Availability::Available && it.doubts == 0 && !it.is_full();
+        !is_in_doubt && self.holders(slice).any(|holder| holder == home) && is_ready(self.forecast(home))
     }
 
     /// Gives the tasks of far workers to available ones, wherever one holds the key and is as trusted. So with those of
