@@ -157,8 +157,8 @@ impl Costs {
 
     pub fn learn_from_proof(&mut self, proven: &ProvingBatch) {
         // If an earlier leader had most of the reports, the rest are too few to go by.
-        if proven.work > self.batch(proven.slices.len()) / 2.0 {
-            let seconds = proven.work_seconds / proven.work * self.whole_batch();
+        if proven.account.work > self.batch(proven.slices.len()) / 2.0 {
+            let seconds = proven.account.work_seconds / proven.account.work * self.whole_batch();
             self.batch_seconds = [Some(seconds), self.batch_seconds[0]];
         }
         // Later witnesses get twice the longest of this batch. Workers report time by the clock, pauses included, so

@@ -128,7 +128,7 @@ impl Batch {
                 return;
             }
             Stage::Ended { stats, .. } => Stats::clone(stats),
-            Stage::Proving(batch) => Stats { proving: batch.stats.clone(), ..Stats::default() },
+            Stage::Proving(batch) => Stats { proving: batch.account.stats.clone(), ..Stats::default() },
             Stage::Waiting | Stage::Loading | Stage::Loaded(_) => Stats::default(),
         };
         self.stage = Stage::Ended { outcome: Outcome::Failure(failure), stats: stats.into(), is_publishing: false };

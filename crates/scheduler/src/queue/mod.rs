@@ -299,7 +299,7 @@ impl Queue {
     pub fn on_ended(&mut self, job: JobId, outcome: Outcome, stats: Stats, now: Duration, out: &mut Outbox) {
         let Some(batch) = self.batches.iter_mut().find(|batch| batch.job == job) else { return };
         let Some(proving) = batch.proving() else { return };
-        self.core_time += proving.core_time;
+        self.core_time += proving.account.core_time;
         let is_proven = matches!(outcome, Outcome::Proof(_));
         if is_proven {
             self.history.on_proof(proving, batch.sealed_at.unwrap_or(now), now);

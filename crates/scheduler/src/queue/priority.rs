@@ -129,7 +129,7 @@ impl Queue {
         let batch = self.batches.iter().find(|batch| batch.job == job)?;
         let costs = sets.costs(batch.set)?;
         let cost = costs.batch(batch.slices(sets)?);
-        let cost_left = (cost - batch.proving().map_or(0.0, |batch| batch.work)).max(0.0);
+        let cost_left = (cost - batch.proving().map_or(0.0, |batch| batch.account.work)).max(0.0);
         let work_left =
             Duration::from_secs_f32(cost_left * workers.typical_pace(sets[batch.set].keys.srs).unwrap_or(0.0));
         let deadline = self.settings.deadline.unwrap_or(self.settings.cadence);
@@ -155,10 +155,10 @@ impl Queue {
             *holder = None;
             return;
         };
-        let work = oldest.proving().map_or(0.0, |batch| batch.work);
+        let work = oldest.proving().map_or(0.0, |batch| batch.account.work);
         let cost = sets.costs(oldest.set).zip(oldest.proving()).map(|(costs, batch)| costs.batch(batch.slices.len()));
         let work_max = cost.map_or(f32::MAX, |cost| cost * OVERRUN_MAX);
-        let is_tiny = oldest.proving().is_none_or(|batch| batch.core_time < OVERRUN_CORE_TIME_MIN);
+        let is_tiny = oldest.proving().is_none_or(|batch| batch.account.core_time < OVERRUN_CORE_TIME_MIN);
         holder.take_if(|holder| holder.job != oldest.job || (work - holder.work_before > work_max && !is_tiny));
         // An upload may yet be withdrawn, or be passed by another, and would then have used the reservation up.
         if holder.is_none() && now >= *renews_at && oldest.saved.is_some() {

@@ -33,19 +33,19 @@ impl ProvingBatch {
             }
         }
         let evidence = BTreeSet::from_iter(accusations.iter().map(|it| it.evidence.clone()));
-        self.accusations = accusations;
+        self.setbacks.accusations = accusations;
         evidence.into_iter().filter(|slices| !slices.is_empty()).collect()
     }
 
     /// The proof has verified, but these slices' replies do not hold by themselves.
     pub fn on_unsound_evidence(&mut self, attempt: u32, evidence: &[Vec<SliceId>]) {
         if attempt == self.attempt {
-            self.accusations.retain(|it| !evidence.contains(&it.evidence));
+            self.setbacks.accusations.retain(|it| !evidence.contains(&it.evidence));
         }
     }
 
     /// The proof has verified.
     pub(super) fn convict_accused(&mut self) {
-        self.effects.extend(self.accusations.drain(..).map(|it| Effect::Convict(it.author, it.reason)));
+        self.effects.extend(self.setbacks.accusations.drain(..).map(|it| Effect::Convict(it.author, it.reason)));
     }
 }

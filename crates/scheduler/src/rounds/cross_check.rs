@@ -65,7 +65,7 @@ impl ProvingBatch {
     /// No holder can confirm this reply. The batch waits a while if another worker `may_help`, by fetching the key or by
     /// coming back. Then it takes the word of the sender that is least in doubt, since the proof is verified in any case.
     pub fn on_unconfirmable(&mut self, slice: SliceId, task: TaskId, may_help: bool, now: Duration) {
-        if may_help && now < *self.awaits_confirmers_until.get_or_insert(now + CONFIRMERS_WAIT_MAX) {
+        if may_help && now < *self.setbacks.awaits_confirmers_until.get_or_insert(now + CONFIRMERS_WAIT_MAX) {
             return;
         }
         let sent = self.slices[slice as usize].unconfirmed.iter().filter(|it| it.task == task);
@@ -88,7 +88,7 @@ impl ProvingBatch {
     }
 
     fn unconfirmed(&self) -> impl Iterator<Item = (SliceId, &UnconfirmedReply)> {
-        let slices = (0..).zip(if self.is_cross_checked { &self.slices[..] } else { &[] });
+        let slices = (0..).zip(if self.setbacks.is_cross_checked { &self.slices[..] } else { &[] });
         slices.flat_map(|(slice, state)| state.unconfirmed.iter().map(move |it| (slice, it)))
     }
 

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_protocol::{SliceId, Tag, TaskId, TaskSet};
+use tutti_protocol::{SliceId, Sum, Tag, TaskId, TaskSet};
 
 use super::accusations::Accusation;
 use super::{Effect, Phase, ProvingBatch};
@@ -24,6 +24,30 @@ const UNUSED_REPLIES_PER_SLICE_MAX: usize = 64;
 
 /// How often one worker may try a slice and fail, while the batch may be invalid.
 const TRIES_BEFORE_CHECK_MAX: usize = 2;
+
+/// What a batch keeps in order to trace wrong replies, and what they have done to it.
+#[derive(Debug, Default)]
+pub(super) struct Setbacks {
+    pub unused_replies: Vec<UnusedReply>,
+    /// The sums that it has taken, kept to show who sent a wrong one.
+    pub sums: Vec<(Author, Sum)>,
+    /// Those that the last call to the combiner will settle.
+    pub accusations: Vec<Accusation>,
+    /// Whether a replay has drawn different challenges.
+    pub was_rewound: bool,
+    /// Whether it has dropped the replies of a convicted worker.
+    pub was_purged: bool,
+    /// Whether a reply counts only when two workers have sent it.
+    pub is_cross_checked: bool,
+    /// When the present try stops waiting for workers that could confirm its replies.
+    pub awaits_confirmers_until: Option<Duration>,
+    /// The failed tries whose authors have not been dealt with.
+    pub failed_tries: Vec<FailedTry>,
+    /// The slices that have failed their equation more than once.
+    pub failed_again: BTreeSet<SliceId>,
+    /// Whether it has had its one try without the workers that may be why its slices do not fit together.
+    pub was_narrowed_down: bool,
+}
 
 /// One worker's part in a slice that has failed its equation.
 #[derive(Clone, Copy, Debug)]
@@ -58,8 +82,8 @@ impl ProvingBatch {
             dropped |= given;
         }
         let Some(round) = dropped.iter().map(|task| self.table[task].round).min() else { return };
-        self.is_cross_checked |= self.was_purged;
-        self.was_purged = true;
+        self.setbacks.is_cross_checked |= self.setbacks.was_purged;
+        self.setbacks.was_purged = true;
         self.generation += 1;
         if round <= self.round {
             self.open_round(round, now);
@@ -84,8 +108,8 @@ impl ProvingBatch {
     /// Has these slices redone, by workers that are less in doubt than their authors if there are any. If the fault
     /// `is_traced`, each of them is known to have a wrong reply or input.
     pub(super) fn dispute(&mut self, slices: &[SliceId], is_traced: bool, now: Duration) {
-        self.is_cross_checked |= self.was_rewound || !self.disputed.is_empty();
-        self.awaits_confirmers_until = None;
+        self.setbacks.is_cross_checked |= self.setbacks.was_rewound || !self.disputed.is_empty();
+        self.setbacks.awaits_confirmers_until = None;
         for &slice in slices {
             let given = self.table.replies() - self.slices[slice as usize].missing;
             let mut authors = BTreeSet::from_iter(self.slices[slice as usize].co_authors.values().copied());
@@ -108,11 +132,11 @@ impl ProvingBatch {
             let is_alone = is_traced && authors.len() == 1;
             // To suspend those who only agreed with another worker would leave the culprit's replies unconfirmed again.
             let suspects = if unconfirmed.is_empty() { authors } else { unconfirmed };
-            self.failed_tries.extend(suspects.into_iter().map(|author| FailedTry { author, slice, is_alone }));
+            self.setbacks.failed_tries.extend(suspects.into_iter().map(|author| FailedTry { author, slice, is_alone }));
             self.note(Note::Disputed { job: self.job, slice });
             // A slice that fails a second time suggests that the batch itself is invalid, so check the whole batch.
             if !self.disputed.insert(slice) {
-                self.failed_again.insert(slice);
+                self.setbacks.failed_again.insert(slice);
                 self.request_check(None);
             }
         }
@@ -132,10 +156,10 @@ impl ProvingBatch {
     /// before anybody is suspended, so that its proof can show who was wrong.
     fn narrow_down_misfit(&mut self) {
         let varied = self.slices_with_varied_replies();
-        if varied.is_empty() || std::mem::replace(&mut self.was_narrowed_down, true) {
+        if varied.is_empty() || std::mem::replace(&mut self.setbacks.was_narrowed_down, true) {
             return;
         }
-        let tries = self.failed_tries.drain(..).filter(|it| varied.contains(&it.slice));
+        let tries = self.setbacks.failed_tries.drain(..).filter(|it| varied.contains(&it.slice));
         for worker in BTreeSet::from_iter(tries.map(|it| it.author.worker)) {
             (0..self.slices.len() as SliceId).for_each(|slice| self.doubt(slice, worker));
         }
@@ -149,7 +173,9 @@ impl ProvingBatch {
         if !self.inquiry.is_batch_valid() {
             return;
         }
-        let mut tries = Vec::from_iter(self.failed_tries.extract_if(.., |it| self.failed_again.contains(&it.slice)));
+        let mut tries = Vec::from_iter(
+            self.setbacks.failed_tries.extract_if(.., |it| self.setbacks.failed_again.contains(&it.slice)),
+        );
         let varied = self.slices_with_varied_replies();
         let is_wrong = |it: &FailedTry| it.is_alone && varied.contains(&it.slice);
         // The convictions come first, since a suspension clears a worker of what it did before.
@@ -163,7 +189,7 @@ impl ProvingBatch {
     /// The workers that may not try a slice again before the batch has been checked.
     pub fn spent_authors(&self) -> impl Iterator<Item = (SliceId, Author)> {
         let mut counts = BTreeMap::<_, usize>::new();
-        for it in &self.failed_tries {
+        for it in &self.setbacks.failed_tries {
             *counts.entry((it.slice, it.author)).or_default() += 1;
         }
         counts.into_iter().filter(|&(_, tries)| tries >= TRIES_BEFORE_CHECK_MAX).map(|(spent, _)| spent)
@@ -180,7 +206,7 @@ impl ProvingBatch {
     }
 
     pub fn slice_that_keeps_failing(&self) -> Option<SliceId> {
-        self.failed_again.first().copied()
+        self.setbacks.failed_again.first().copied()
     }
 
     /// The slices for which one task has had two different replies under the same challenges.
@@ -189,7 +215,7 @@ impl ProvingBatch {
         let differs = |it: &&UnusedReply| {
             *first_replies.entry((it.slice, it.task, it.tag)).or_insert_with(|| it.reply.clone()) != it.reply
         };
-        self.unused_replies.iter().filter(differs).map(|it| it.slice).collect()
+        self.setbacks.unused_replies.iter().filter(differs).map(|it| it.slice).collect()
     }
 
     /// The combiner has found that a copy constraint between two slices does not hold. The coordinator's check of the
@@ -208,7 +234,7 @@ impl ProvingBatch {
 
     /// Accuses each worker whose reply differs from the one that the batch has.
     pub(super) fn accusations_of_replies(&self) -> impl Iterator<Item = Accusation> {
-        self.unused_replies.iter().filter_map(|&UnusedReply { author, slice, task, tag, ref reply }| {
+        self.setbacks.unused_replies.iter().filter_map(|&UnusedReply { author, slice, task, tag, ref reply }| {
             let (state, name) = (&self.slices[slice as usize], self.table[task].name);
             let is_comparable = tag == state.tag(&self.table[task]) && !state.summed.contains(task);
             (is_comparable && *reply != state.replies[task.index()]).then(|| Accusation {
@@ -220,9 +246,9 @@ impl ProvingBatch {
     }
 
     pub(super) fn keep_unused_reply(&mut self, author: Author, slice: SliceId, task: TaskId, reply: Bytes) {
-        if self.unused_replies.len() < UNUSED_REPLIES_PER_SLICE_MAX * self.slices.len() {
+        if self.setbacks.unused_replies.len() < UNUSED_REPLIES_PER_SLICE_MAX * self.slices.len() {
             let tag = self.slices[slice as usize].tag(&self.table[task]);
-            self.unused_replies.push(UnusedReply { author, slice, task, tag, reply });
+            self.setbacks.unused_replies.push(UnusedReply { author, slice, task, tag, reply });
         }
     }
 }

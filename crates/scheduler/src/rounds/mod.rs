@@ -14,6 +14,7 @@
 //!
 //! This module does not choose which worker runs a task: `balancing` does.
 
+mod account;
 mod accusations;
 mod crashers;
 mod cross_check;
@@ -31,21 +32,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
-use tutti_api::ProvingStats;
 use tutti_protocol::{
-    Challenges, Done, EarlyReply, JobId, KeySetId, NamedKeys, RunId, SliceId, SrsId, Sum, Tag, TaskId, TaskSet,
-    TaskTable, Verdict,
+    Challenges, Done, EarlyReply, JobId, KeySetId, NamedKeys, RunId, SliceId, SrsId, Tag, TaskId, TaskSet, TaskTable,
+    Verdict,
 };
 
-use self::accusations::Accusation;
-use self::disputes::{FailedTry, UnusedReply};
+use self::account::Account;
+use self::disputes::Setbacks;
 use self::findings::Inquiry;
 use self::inherited::Succession;
 pub(crate) use self::inquiry::Ending;
 pub(crate) use self::slice::{Sender, SliceState};
 use self::tries::Tries;
 use crate::workers::{Author, WorkerId};
-use crate::{Action, Note, Outcome, Stats, Workload};
+use crate::{Action, Note, Outcome, Workload};
 
 /// The combiner is shown replies this many at a time: a few milliseconds of work.
 const EARLY_REPLIES_MIN: usize = 1024;
@@ -72,10 +72,35 @@ pub(crate) struct ProvingBatch {
     pub disputed: BTreeSet<SliceId>,
     pub tries: Tries,
     pub started_at: Duration,
-    /// Whether its tasks have been planned at all.
-    pub was_planned: bool,
     /// Whether its upload is still going on.
     pub is_open: bool,
+    pub plan: Plan,
+    pub account: Account,
+    /// What the scheduler must do because of this batch's changes. The scheduler empties this list after each event.
+    pub effects: Vec<Effect>,
+    /// The slice of each tag that this batch has had.
+    slices_by_tag: FxHashMap<Tag, SliceId>,
+    /// The replies that the combiner has not been shown.
+    early_replies: Vec<EarlyReply>,
+    inquiry: Inquiry,
+    setbacks: Setbacks,
+    succession: Succession,
+    phase: Phase,
+    /// How many slices still owe a reply in this round.
+    slices_open: usize,
+    /// The challenges that each round ended with. During a replay this also holds those of later rounds, from the first
+    /// time.
+    challenges: Vec<Challenges>,
+    /// Counts the calls to the combiner, so that the verdict of an outdated call is ignored.
+    attempt: u32,
+    round_started_at: Duration,
+}
+
+/// What the planning of a batch remembers from one plan to the next.
+#[derive(Debug, Default)]
+pub(crate) struct Plan {
+    /// Whether its tasks have been planned at all.
+    pub was_planned: bool,
     /// The work that balancing has chosen to repeat, as a cost.
     pub repeated_cost: f32,
     /// Whether, at the last plan, one of its slices could be given to no worker.
@@ -90,53 +115,6 @@ pub(crate) struct ProvingBatch {
     pub plan_at: Duration,
     /// When the inputs that have been sent for it should all have arrived.
     pub inputs_sent_by: Duration,
-    pub stats: ProvingStats,
-    /// The cost of all its reported tasks.
-    pub work: f32,
-    /// The seconds that they took, leaving out what a task took beyond a few times its forecast, as when it was paused.
-    pub work_seconds: f32,
-    /// All the time that they took, summed over the cores.
-    pub core_time: Duration,
-    /// What each worker has written for it.
-    pub bytes_sent: BTreeMap<WorkerId, u64>,
-    /// The slices that each worker has been given tasks of.
-    pub slices_served: BTreeMap<WorkerId, BTreeSet<SliceId>>,
-    /// What the scheduler must do because of this batch's changes. The scheduler empties this list after each event.
-    pub effects: Vec<Effect>,
-    /// The slice of each tag that this batch has had.
-    slices_by_tag: FxHashMap<Tag, SliceId>,
-    /// The replies that the combiner has not been shown.
-    early_replies: Vec<EarlyReply>,
-    inquiry: Inquiry,
-    succession: Succession,
-    unused_replies: Vec<UnusedReply>,
-    /// The sums that it has taken, kept to show who sent a wrong one.
-    sums: Vec<(Author, Sum)>,
-    /// Those that the last call to the combiner will settle.
-    accusations: Vec<Accusation>,
-    /// Whether a replay has drawn different challenges.
-    was_rewound: bool,
-    /// Whether it has dropped the replies of a convicted worker.
-    was_purged: bool,
-    /// Whether a reply counts only when two workers have sent it.
-    is_cross_checked: bool,
-    /// When the present try stops waiting for workers that could confirm its replies.
-    awaits_confirmers_until: Option<Duration>,
-    /// The failed tries whose authors have not been dealt with.
-    failed_tries: Vec<FailedTry>,
-    /// The slices that have failed their equation more than once.
-    failed_again: BTreeSet<SliceId>,
-    /// Whether it has had its one try without the workers that may be why its slices do not fit together.
-    was_narrowed_down: bool,
-    phase: Phase,
-    /// How many slices still owe a reply in this round.
-    slices_open: usize,
-    /// The challenges that each round ended with. During a replay this also holds those of later rounds, from the first
-    /// time.
-    challenges: Vec<Challenges>,
-    /// Counts the calls to the combiner, so that the verdict of an outdated call is ignored.
-    attempt: u32,
-    round_started_at: Duration,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -191,7 +169,7 @@ impl ProvingBatch {
             started_at: now,
             slices_by_tag: (0..workload.slices()).map(|slice| (Tag::first(RunId { job, slice }), slice)).collect(),
             is_open: true,
-            stats: ProvingStats { rounds_ms: vec![0.0; table.rounds().len()], ..ProvingStats::default() },
+            account: Account::new(table.rounds().len()),
             table,
             ..ProvingBatch::default()
         };
@@ -206,7 +184,7 @@ impl ProvingBatch {
 
     /// Whether it cannot end until something else has happened: a check, or the return of a key's holders.
     pub fn is_blocked(&self) -> bool {
-        self.phase == Phase::Checking || self.is_stranded
+        self.phase == Phase::Checking || self.plan.is_stranded
     }
 
     pub fn round_name(&self) -> &'static str {
@@ -221,7 +199,7 @@ impl ProvingBatch {
 
     /// Whether the batch credits or blames this worker for anything, so that no other may get the worker's id.
     pub fn involves(&self, worker: WorkerId) -> bool {
-        self.slices_served.contains_key(&worker)
+        self.account.slices_served.contains_key(&worker)
             || self.doubts.contains_key(&worker)
             || self.slices.iter().any(|slice| slice.builders.contains(&worker))
     }
@@ -266,11 +244,11 @@ impl ProvingBatch {
         assert!(self.slices.iter().all(|slice| slice.input.is_some()), "a sealed batch has every slice's input");
         self.is_open = false;
         self.effects.push(Effect::Sealed);
-        self.stats.work_before_seal = self.stats.work;
+        self.account.stats.work_before_seal = self.account.stats.work;
         // The time that a batch took to fill says nothing of how long a proof takes.
         self.started_at = now;
         self.round_started_at = now;
-        self.plan_at = now;
+        self.plan.plan_at = now;
         self.proof_id = self.id.or(named_id);
         self.close_round(now);
     }
@@ -290,7 +268,7 @@ impl ProvingBatch {
             if state.replies[task.index()] != reply {
                 self.keep_unused_reply(sender.author, slice, task, reply);
             }
-        } else if self.is_cross_checked {
+        } else if self.setbacks.is_cross_checked {
             self.cross_check(slice, task, reply, sender, now);
         } else {
             self.use_reply(slice, task, reply, sender, now);
@@ -321,49 +299,13 @@ impl ProvingBatch {
         self.act_on_findings();
     }
 
-    /// Adds a finished task to the batch's statistics.
-    pub fn record_work(&mut self, slice: SliceId, done: &Done, cost: f32, seconds: f32) {
-        let (task, state) = (&self.table[done.task], &mut self.slices[slice as usize]);
-        self.work += cost;
-        self.work_seconds += seconds;
-        self.core_time += Duration::from_micros(done.busy_us.into());
-        self.stats.work += f64::from(task.cost);
-        self.stats.msms += u32::from(task.needs_key);
-        if state.reported.contains(done.task) {
-            self.stats.work_duplicate += f64::from(task.cost);
-            self.stats.msms_duplicate += u32::from(task.needs_key);
-        }
-        state.reported |= done.task;
-        if done.task == TaskId::WITNESS {
-            self.tries.longest_witness = self.tries.longest_witness.max(Duration::from_micros(done.busy_us.into()));
-        }
-        if let Some(usage) = done.usage {
-            self.stats.cpu_ms = self.stats.cpu_ms.saturating_add(usage.cpu_ms);
-            self.stats.memory_peak_mib = self.stats.memory_peak_mib.max(usage.memory_peak_mib);
-        }
-    }
-
-    /// What a batch that has ended has cost a fleet of this many cores.
-    pub fn final_stats(&self, cores: u32, now: Duration) -> Stats {
-        let mut stats = Stats { proving: self.stats.clone(), ..Stats::default() };
-        stats.proving.proving_ms = milliseconds(now.saturating_sub(self.started_at));
-        stats.proving.balanced_ms = milliseconds(self.core_time) / f64::from(cores.max(1));
-        for (id, &bytes) in &self.bytes_sent {
-            let slices = self.slices_served.get(id).map_or(1, |slices| slices.len() as u64);
-            stats.sent.bytes += bytes;
-            stats.sent.bytes_per_worker_max = stats.sent.bytes_per_worker_max.max(bytes);
-            stats.sent.bytes_per_slice_max = stats.sent.bytes_per_slice_max.max(bytes / slices);
-        }
-        stats
-    }
-
     pub fn on_verdict(&mut self, attempt: u32, verdict: Verdict, now: Duration) {
         let Phase::Combining { since } = self.phase else { return };
         if attempt != self.attempt {
             return;
         }
-        self.stats.combining_ms += milliseconds(now.saturating_sub(since));
-        self.stats.rounds_ms[self.round] += milliseconds(now.saturating_sub(self.round_started_at));
+        self.account.stats.combining_ms += milliseconds(now.saturating_sub(since));
+        self.account.stats.rounds_ms[self.round] += milliseconds(now.saturating_sub(self.round_started_at));
         match verdict {
             Verdict::Next(challenges) => {
                 self.on_challenges(challenges);
@@ -397,7 +339,7 @@ impl ProvingBatch {
         self.round = round;
         self.phase = Phase::Collecting;
         self.round_started_at = now;
-        self.plan_at = now;
+        self.plan.plan_at = now;
         self.count_open_slices();
         self.note(Note::RoundStarted { job: self.job, round: self.round_name().into() });
         self.effects.push(Effect::RoundOpened);
@@ -435,8 +377,8 @@ impl ProvingBatch {
                 let void = self.table.replies() - kept;
                 self.slices.iter_mut().for_each(|slice| slice.drop_replies(void));
                 self.generation += 1;
-                self.is_cross_checked |= self.was_rewound;
-                self.was_rewound = true;
+                self.setbacks.is_cross_checked |= self.setbacks.was_rewound;
+                self.setbacks.was_rewound = true;
                 self.effects.push(Effect::Rewound { kept });
             }
             None => {}

@@ -16,7 +16,7 @@ use super::{Effect, ProvingBatch, Sender};
 impl ProvingBatch {
     /// Two workers' sums cover different slices, so they cannot be cross-checked.
     pub fn takes_sums_of(&self, slice: SliceId) -> bool {
-        !self.slices[slice as usize].is_itemised && !self.is_cross_checked
+        !self.slices[slice as usize].is_itemised && !self.setbacks.is_cross_checked
     }
 
     /// Whether a sum is for the present challenges, and covers only replies that are missing, each once.
@@ -35,7 +35,7 @@ impl ProvingBatch {
             self.on_reply(slice, sum.task, if index == 0 { sum.reply.clone() } else { mark.clone() }, sender, now);
         }
         self.forward(sum.clone());
-        self.sums.push((sender.author, sum));
+        self.setbacks.sums.push((sender.author, sum));
     }
 
     /// Drops each sum that covers one of these slices, and takes no more such. The caller must have the rounds replayed.
@@ -79,7 +79,7 @@ impl ProvingBatch {
             return None;
         }
         let is_wrong = |sum: &Sum| self.right_reply_for(sum).is_some_and(|right| right != sum.reply);
-        let (author, sum) = self.sums.iter().find(|(_, sum)| self.is_current(sum) && is_wrong(sum))?;
+        let (author, sum) = self.setbacks.sums.iter().find(|(_, sum)| self.is_current(sum) && is_wrong(sum))?;
         let reason = format!("its sum of {} for {} slices was wrong", self.table[sum.task].name, sum.slices.len());
         Some(Accusation { author: *author, reason, evidence: sum.slices.clone() })
     }
@@ -215,7 +215,7 @@ mod tests {
         let (mut batch, now) = (batch_of(2, 1), Duration::ZERO);
         let [sound, mut liar] = [sender(), sender()];
         liar.author.worker = WorkerId(1);
-        batch.is_cross_checked = true;
+        batch.setbacks.is_cross_checked = true;
         for attempt in 1..=2 {
             batch.on_reply(0, TaskId(0), "r".into(), &liar, now);
             batch.on_reply(0, TaskId(0), "r".into(), &sound, now);

@@ -49,7 +49,7 @@ pub(crate) struct History {
 
 impl History {
     pub fn on_proof(&mut self, batch: &ProvingBatch, sealed_at: Duration, now: Duration) {
-        self.early_share = (batch.stats.work_before_seal / batch.stats.work.max(1.0)) as f32;
+        self.early_share = (batch.account.stats.work_before_seal / batch.account.stats.work.max(1.0)) as f32;
         self.sizes.push(batch.set, batch.slices.len() as u32, now);
         self.proof_times.rotate_right(1);
         self.proof_times[0] = now.saturating_sub(self.turn_began_at(sealed_at, Some(batch), now));
@@ -202,7 +202,7 @@ impl Survey<'_> {
     }
 
     fn work_left(&self, batch: &ProvingBatch) -> f32 {
-        self.core_seconds(batch.set, batch.slices.len() as u32, batch.work).unwrap_or(0.0)
+        self.core_seconds(batch.set, batch.slices.len() as u32, batch.account.work).unwrap_or(0.0)
     }
 
     fn core_seconds(&self, set: KeySetId, slices: u32, work_done: f32) -> Option<f32> {

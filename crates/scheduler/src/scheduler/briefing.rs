@@ -25,11 +25,11 @@ impl Scheduler {
 
     /// Notes when the most urgent batch's round is about to end, if there are others to fill its gap with.
     pub(super) fn update_expected(&mut self) {
-        let uncrowded = || self.queues.proving().skip_while(|batch| batch.is_crowded);
+        let uncrowded = || self.queues.proving().skip_while(|batch| batch.plan.is_crowded);
         let most_urgent = uncrowded().next().filter(|_| uncrowded().nth(1).is_some());
         // A round also waits for the batch's id, and for whatever blocks the batch. Nobody can say for how long.
         let is_ending =
-            |batch: &&ProvingBatch| batch.is_round_ending && batch.proof_id.is_some() && !batch.is_blocked();
+            |batch: &&ProvingBatch| batch.plan.is_round_ending && batch.proof_id.is_some() && !batch.is_blocked();
         let expected = most_urgent.filter(is_ending).map(|batch| batch.job);
         self.must_brief_all |= std::mem::replace(&mut self.briefing.expected, expected) != expected;
     }

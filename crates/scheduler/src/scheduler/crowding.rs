@@ -14,7 +14,9 @@ impl Scheduler {
     /// Decides which batches are crowded.
     pub(super) fn update_crowding(&mut self) {
         let crowded = self.count_crowded() as u32;
-        self.queues.proving_mut().for_each(|batch| batch.is_crowded = self.assignments.place_of(batch.job) < crowded);
+        self.queues
+            .proving_mut()
+            .for_each(|batch| batch.plan.is_crowded = self.assignments.place_of(batch.job) < crowded);
         self.must_brief_all |= std::mem::replace(&mut self.briefing.crowded, crowded) != crowded;
     }
 

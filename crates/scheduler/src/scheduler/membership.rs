@@ -21,7 +21,7 @@ impl Scheduler {
         let id = known.unwrap_or_else(|| {
             let is_involved = |id| self.queues.busy().flat_map(Queue::proving).any(|batch| batch.involves(id));
             let id = self.workers.add(&hello.name, is_involved, self.now, &self.config.tuning);
-            self.queues.proving_mut().for_each(|batch| _ = batch.bytes_sent.remove(&id));
+            self.queues.proving_mut().for_each(|batch| _ = batch.account.bytes_sent.remove(&id));
             self.rivals.forget(id);
             self.workers[id].follow_key_sets(&self.key_sets.named());
             self.key_sets.placements.values_mut().for_each(|placement| placement.add_worker(id));

@@ -60,11 +60,11 @@ impl Scheduler {
             Some(sum.job)
         } else {
             let served =
-                self.batches_of(id).map(|(batch, _)| batch).find(|batch| batch.slices_served.contains_key(&id));
+                self.batches_of(id).map(|(batch, _)| batch).find(|batch| batch.account.slices_served.contains_key(&id));
             served.or_else(|| self.queues.proving().next()).map(|batch| batch.job)
         };
         if let Some(job) = job {
-            self.with_batch(job, |batch| *batch.bytes_sent.entry(id).or_default() += bytes);
+            self.with_batch(job, |batch| *batch.account.bytes_sent.entry(id).or_default() += bytes);
         }
     }
 

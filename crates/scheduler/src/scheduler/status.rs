@@ -156,7 +156,10 @@ impl Survey<'_> {
             deadlines_missed: queue.deadlines_missed,
             workers_reserved: self.workers_reserved(queue),
             workers_busy: self.workers_busy_with(queue),
-            core_seconds: queue.proving().fold(queue.core_time, |sum, batch| sum + batch.core_time).as_secs_f64(),
+            core_seconds: queue
+                .proving()
+                .fold(queue.core_time, |sum, batch| sum + batch.account.core_time)
+                .as_secs_f64(),
             problems: self.queue_problems(queue),
         }
     }

@@ -174,7 +174,7 @@ impl Scheduler {
             let has_ended_batch = self.homes_to_even_out.iter().any(|&(srs, _)| srs == batch.srs);
             has_ended_batch || self.workers.has_changed || self.key_sets.placements[&batch.srs].is_stale()
         };
-        let new = self.queues.proving().filter(|batch| !batch.was_planned).filter(is_stale);
+        let new = self.queues.proving().filter(|batch| !batch.plan.was_planned).filter(is_stale);
         let homes = BTreeSet::from_iter(new.map(|batch| (batch.srs, self.queues.place_among_sharers(batch.job))));
         self.homes_to_even_out.extend(&homes);
         self.update_placements(BTreeSet::from_iter(homes.into_iter().map(|(srs, _)| srs)), false);

@@ -14,7 +14,7 @@ impl Scheduler {
     pub(super) fn weigh_slow_zones(&mut self) {
         if !self.workers.time_zones() {
             self.leave_out(Vec::new());
-            return self.queues.proving_mut().for_each(|batch| batch.slow_zones.clear());
+            return self.queues.proving_mut().for_each(|batch| batch.plan.slow_zones.clear());
         }
         let batches = self.queues.busy().flat_map(|queue| queue.proving().map(move |batch| (queue, batch)));
         let works = BTreeMap::from_iter(batches.map(|(queue, batch)| (batch.job, self.round_work(queue, batch))));
@@ -26,7 +26,8 @@ impl Scheduler {
         // large one. With no large one, the zone's cores would stand idle.
         for batch in self.queues.proving_mut() {
             let is_small = largest >= works[&batch.job].mul_f32(LARGE_TIMES_MIN);
-            batch.slow_zones = if is_small { self.workers.zones_too_slow_for(works[&batch.job]) } else { Vec::new() };
+            batch.plan.slow_zones =
+                if is_small { self.workers.zones_too_slow_for(works[&batch.job]) } else { Vec::new() };
         }
     }
 
