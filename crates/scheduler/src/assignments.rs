@@ -151,11 +151,16 @@ impl Assignments {
     }
 
     /// Asks a worker for a slice's replies, in place of its run of the same slice of an `earlier` upload.
-    pub fn resume(&mut self, worker: WorkerId, id: RunId, tasks: TaskSet, earlier: JobId) {
+    ///
+    /// The worker's kept replies show whether it could use that work. Inherited replies are not asked for, but then the input
+    /// `is_same`, so what was done counts at once.
+    pub fn resume(&mut self, worker: WorkerId, id: RunId, tasks: TaskSet, earlier: JobId, is_same: bool) {
         // Nothing is wanted of an earlier upload, so the order of its runs means nothing.
-        share_mut(&mut self.shares, worker, earlier).map(|share| share.runs_mut().swap_remove(&id.slice));
+        let old = share_mut(&mut self.shares, worker, earlier).and_then(|it| it.runs_mut().swap_remove(&id.slice));
         self.give(worker, id, tasks, None);
-        self.find_or_add(worker, id, None).resumes = Some(earlier);
+        let run = self.find_or_add(worker, id, None);
+        run.resumes = Some(earlier);
+        run.done |= old.filter(|_| is_same).map_or(TaskSet::NONE, |old| old.done);
     }
 
     /// No longer asks a worker for these replies, if it was asked.

@@ -106,6 +106,7 @@ impl ProvingBatch {
                 if slice == slices[0] { reply.clone() } else { in_sum(slices[0]) };
             state.missing -= task;
             state.inherited |= task;
+            state.inherits_from = Some(sum.job);
             if is_group {
                 state.summed |= task;
             }
@@ -230,6 +231,7 @@ mod tests {
         batch.on_inputs(vec![(1, "b".into()), (2, "changed".into())]);
         batch.inherit(&mut inheritance, NOW);
         assert_eq!([EARLY, LATE].map(|task| missing(&batch, task)), [[false, false, true], [true; 3]]);
+        assert!(batch.slices.iter().map(|slice| slice.inherits_from).eq([Some(JobId(1)), Some(JobId(1)), None]));
         assert_eq!(batch.take_unforwarded().unwrap().inputs.len(), 2, "the next leader inherits them too");
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tutti_protocol::{RunId, SliceReplies, Tag, Task, TaskId, TaskSet, TaskTable};
+use tutti_protocol::{JobId, RunId, SliceReplies, Tag, Task, TaskId, TaskSet, TaskTable};
 
 use crate::Cause;
 use crate::forwarding::InputDigest;
@@ -22,6 +22,8 @@ pub(crate) struct SliceState {
     pub stand_in: Option<Cause>,
     /// The workers that say they have built its witness.
     pub builders: BTreeSet<WorkerId>,
+    /// The batch or upload whose replies it has inherited, and that is thus known to have had the same input.
+    pub inherits_from: Option<JobId>,
     /// Every task that any worker has reported running for this slice, under this leader.
     pub(super) reported: TaskSet,
     /// The replies that have come as part of a sum.
