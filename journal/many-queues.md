@@ -22,9 +22,19 @@ They changed the leader, for four reasons, each of which hid the next.
 | The leader started 400 executors, two for each queue | Idle executors are pooled by their set of keys, and few start at once |
 | Small bodies filled every place for calls to a copy, ahead of the heartbeats | They may take 48 places |
 | Every async thread blocked on the leader's lock, so even `/healthz` took 0.6 s | Tasks wait their turn without blocking a thread |
-| A heartbeat waited behind the bodies for a new connection (suspected) | Heartbeats have connections of their own |
+| A heartbeat seems to have waited behind the bodies for a new connection | Heartbeats have connections of their own |
 
-BURSTS
+Before, 88 of 199 were saved in one run. Now no run has refused any. These are with three coordinators, on a host of 32 cores whose load was about 250. No quiet host has been tried.
+
+| The last id of 200, and changes of leader | Sent to the leader | Spread over the three |
+|---|---|---|
+| With a folder, three bursts each | 0.8 to 1.2 s, none | 1.1 to 1.8 s, none |
+| With three members, two bursts each | 1.7 and 2.6 s, none | **4.9 and 6.3 s, three each** |
+
+So the aim of 2 s is missed with members, and the cause is not known. Without the heartbeats' own connections, spread bursts changed the leader with a folder too.
+A profile of the leader is flat, at 8 ms a save. About a tenth of that is probably scans of the waiting batches, such as `State::waits_on`.
+
+With 128 real workers and the leader on a seventh of a core, all of 199 were saved in under 2 s. But 2 to 3 of about 130 calls of `/readyz` failed while they were proven.
 
 ## Memory
 
@@ -41,6 +51,20 @@ So a set needs only to fit alone, and `queue add` refuses one that fits no worke
 
 A follower asks `/outcomes?wait=`, and is woken only by its own queue. `?alone=true` gives the status of one queue. `tutti status` and the dashboard show a few rows, and
 the dashboard finds the others by name.
+
+## Timings
+
+Each is the median of one run, at a load of 150 to 290. So differences of two times in a wait are noise.
+
+| | One queue | 1,000 queues |
+|---|---|---|
+| A lone save | 69 ms | 38 ms |
+| The status of one queue | 5 ms | 6 ms |
+| The whole status | 4 ms | 39 ms |
+| A batch of 4,096 slices on 1,000 hollow workers. With 1,000 queues, their status is read without pause | 3.1 s | 1.5 s |
+| The leader's CPU time for that batch | 1.04 s | 1.36 s |
+
+The noise hides whether that wait stays within a tenth, and `/metrics` was not read meanwhile. Beside 1,000 idle followers of 100 queues, a save took 36 ms, against 33.
 
 ## What still follows the count of queues
 
