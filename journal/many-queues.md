@@ -28,10 +28,10 @@ Before, 88 of 199 were saved in one run. Now no run has refused any. These are w
 
 | The last id of 200, and changes of leader | Sent to the leader | Spread over the three |
 |---|---|---|
-| With a folder, three bursts each | 0.8 to 1.2 s, none | 1.1 to 1.8 s, none |
+| With a folder, four bursts each | 0.8 to 1.9 s, none | 1.1 to 1.8 s and none, but **once 4.9 s, with changes** |
 | With three members, two bursts each | 1.7 and 2.6 s, none | **4.9 and 6.3 s, three each** |
 
-So the aim of 2 s is missed with members, and the cause is not known. Without the heartbeats' own connections, spread bursts changed the leader with a folder too.
+So the aim of 2 s is missed with members and with a spread burst, and the cause is not known. A spread burst begins with a stall of 0.3 to 0.6 s, which is where to look.
 A profile of the leader is flat, at 8 ms a save. About a tenth of that is probably scans of the waiting batches, such as `State::waits_on`.
 
 With 128 real workers and the leader on a seventh of a core, all of 199 were saved in under 2 s. But 2 to 3 of about 130 calls of `/readyz` failed while they were proven.
