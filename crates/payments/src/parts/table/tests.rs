@@ -38,6 +38,11 @@ fn no_point_fails_to_have_a_table() {
     for must_not_be_zero in [&divisor, &p1, &p2, &(&p1 + &(&p0 * &p2))] {
         assert!(!has_a_point(must_not_be_zero, &xx));
     }
+    // So the rows of "a table has no 0/0 and no 0" have no cheat. A table that fits with `p1 = 0` has the same `g` for
+    // two digits. Any other that fits is the one above, whose `g(0)` is not 0.
+    for between_two_digits in [&first, &second, &(&first + &second)] {
+        assert!(!has_a_point(between_two_digits, &xx));
+    }
 }
 
 /// Whether a fraction has a root at which both `y²` and `x²` are squares, and not zero.

@@ -87,13 +87,19 @@ fn a_slot_has_one_kind() {
     at_every_size(|_, last, empty| {
         // The receiver gains twice what the sender loses.
         let kinds = [2, -1, 0, 0, 0].map(Fr::from);
-        stopped_only_by("kind is bits", empty.clone().apply(last, Draft { kinds, ..of_thief(Payment, 60) }));
-        // A payment that is a deposit too costs nothing. Its `real` is 2, which two other rules refuse as well.
-        let kinds = [1, 0, 0, 1, 0].map(Fr::from);
-        assert_eq!(
-            empty.apply(last, Draft { kinds, ..of_thief(Payment, 60) }).prove().broken,
-            ["one kind at most", "padding has no record", PRODUCTS]
-        );
+        stopped_only_by("kind is bits", empty.apply(last, Draft { kinds, ..of_thief(Payment, 60) }));
+    });
+}
+
+/// So the row of "one kind at most" has no cheat of its own. With two kinds `real` is not 1, and the record must then
+/// be 0. But the record is a sum of numbers in range, which cannot wrap, and each kind adds at least 2^124.
+#[test]
+fn the_record_alone_refuses_two_kinds() {
+    at_every_size(|_, last, empty| {
+        (0..32u32).into_par_iter().filter(|set| set.count_ones() > 1).for_each(|set| {
+            let least = empty.clone().with(last, |slot| slot.kinds = [0, 1, 2, 3, 4].map(|k| Fr::from(set >> k & 1)));
+            assert!(least.prove().broken.contains(&"padding has no record".into()), "{set:05b}");
+        });
     });
 }
 
@@ -225,16 +231,29 @@ fn an_index_names_the_account_that_changes() {
 
 #[test]
 fn gaps_and_last_times_are_in_range() {
-    at_every_size(|_, last, empty| {
+    at_every_size(|target, last, empty| {
         // The thief spends a deposit that comes later.
         let funded = empty.clone().apply_after(last, Fr::from(2), of_thief(Deposit, 5000));
         stopped_only_by("gap", funded.apply_after(last - 1, Fr::ZERO, of_thief(Payment, 6000)));
 
-        // An entry ends with a time that no access has, which is in no product of an honest slot either.
-        let mut forgery = empty;
-        forgery.new.add(THIEF, two_to(40));
-        forgery.last_times[0] = two_to(5);
-        assert_eq!(forgery.prove().broken, ["last time", PRODUCTS]);
+        // These two times leave their word at zero, and so the challenge as it was. The imbalance is quadratic in `x`.
+        let minted = |amount: u64, x: Fr| {
+            let mut forgery = empty.clone();
+            forgery.new.add(THIEF, Fr::from(amount << 32));
+            forgery.last_times[..2].copy_from_slice(&[x, -x * two_to(target.map().time_bits().into())]);
+            forgery
+        };
+        let imbalance = |forgery: Forgery| {
+            let witnesses = forgery.prove().witnesses;
+            let [reads, writes] = target.products().map(|(slice, port)| witnesses[slice as usize][port as usize]);
+            reads - writes
+        };
+        let solved = (1000..1064).find_map(|amount| {
+            let [below, c, above] = [1, 2, 3].map(|x| imbalance(minted(amount, Fr::from(x))));
+            let (twice_a, b) = (above + below - c.double(), (above - below) / Fr::from(2));
+            Some(minted(amount, Fr::from(2) + ((b.square() - twice_a.double() * c).sqrt()? - b) / twice_a))
+        });
+        stopped_only_by("last time", solved.unwrap());
     });
 }
 
@@ -324,7 +343,15 @@ fn the_challenge_depends_on_each_record_each_gap_and_each_new_value() {
             honest.clone().untie(target.entering(target.map().collectors().start, TIMINGS_HASH), 1),
             honest.clone().untie(target.in_head(target.late().head.1.hashed[0]), 1),
         ];
-        let r = challenge(honest);
+        let r = challenge(honest.clone());
         others.into_iter().enumerate().for_each(|(case, other)| assert_ne!(challenge(other), r, "case {case}"));
+
+        // Only a copy keeps the prover from drawing the challenge from a word of its own, whatever its slots are.
+        let head = &target.late().head.1;
+        for word in [head.end[0], head.end[1], head.hashed[0], head.hashed[1]] {
+            let chosen = honest.clone().untie(target.in_head(word), 1);
+            assert_ne!(challenge(chosen.clone()), r);
+            stopped_only_by(TIE, chosen);
+        }
     });
 }

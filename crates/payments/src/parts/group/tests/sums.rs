@@ -9,7 +9,7 @@ use super::super::rows::{POSITIONS, Z_DIGITS};
 use super::super::{POSITION, position_start};
 use super::forger::{Batch, Known, Plan, Point, Term, point, r_and_y, results, root_of_cubic, table_of};
 use super::{at_every_size, forged, forged_in, own};
-use crate::Kind::{Payment, SignUp};
+use crate::Kind::{Deposit, Payment, SignUp};
 use crate::Role;
 use crate::parts::Fr;
 use crate::parts::multipliers::{LIMB_DIGITS, LIMBS, MULTIPLIERS};
@@ -218,14 +218,11 @@ fn no_sum_is_mirrored_and_none_jumps_by_zero_over_zero() {
     at_every_size(|target| {
         let batch = own(target);
         let ([r8, key], j) = (terms(&batch), busy_positions(&batch)[0]);
-        let scaled = |factor: i8| {
-            let mut plan = batch.plan();
-            [r8, key].iter().for_each(|&it| plan.terms[it].moves[j] = plan.terms[it].moves[j].times(factor.into()));
-            plan.balanced()
-        };
 
         // With the other root of the curve's equation, two digits count as their negatives.
-        let mut plan = scaled(-1);
+        let mut plan = batch.plan();
+        [r8, key].iter().for_each(|&it| plan.terms[it].moves[j] = plan.terms[it].moves[j].times(-Secret::ONE));
+        let mut plan = plan.balanced();
         let [r, y] = r_and_y(plan.sums()[r8][j]);
         plan.lie_about_sum(r8, j, [-r, y]);
         let template = &target.layouts[batch.place().0 as usize].template;
@@ -233,15 +230,27 @@ fn no_sum_is_mirrored_and_none_jumps_by_zero_over_zero() {
         plan.lies.push((squares[j], (D * (r * y).square()).inverse().unwrap()));
         assert_eq!(batch.broken_with(plan, &[]), ["y² is a square"]);
 
-        // Two digits count for nothing. Without the divisor's row the step would hold, as 0 = 0.
-        let mut plan = scaled(0);
-        plan.lie_about_sum(r8, j, r_and_y(of_order(4) - plan.sums()[r8][j]));
-        assert_eq!(batch.broken_with(plan, &[]), ["the divisor is not 0", "the step"]);
+        // The law gives 0/0 from a sum to its mirror image, so a zero digit's step holds for that jump. One such jump
+        // on each side of a digit makes that digit count as its negative.
+        let jumped = (2..99).find_map(|nonce| {
+            let batch = batch.with_r8(Known::of(nonce));
+            let mut plan = batch.plan();
+            let mut places = (2..plan.terms.len() - 1).flat_map(|term| (0..Z_DIGITS).map(move |j| (term, j)));
+            let (term, j) = places.find(|&(term, j)| {
+                [term - 1, term, term + 1].map(|it| plan.terms[it].digits[j] == Fr::ZERO) == [true, false, true]
+            })?;
+            plan.terms[term].moves[j] = plan.terms[term].moves[j].times(-Secret::ONE);
+            let mut plan = plan.balanced();
+            let sums = plan.sums();
+            (term - 1..=term).for_each(|it| plan.lie_about_sum(it, j, r_and_y(of_order(4) - sums[it][j])));
+            Some(batch.broken_with(plan, &[]))
+        });
+        assert_eq!(jumped.unwrap(), ["the divisor is not 0"]);
     });
 }
 
 #[test]
-fn r8_and_the_key_are_in_the_subgroup_and_not_the_identity() {
+fn r8_and_the_key_are_in_the_subgroup() {
     at_every_size(|target| {
         let last = target.slots() - 1;
         for order in [4, 8] {
@@ -270,11 +279,31 @@ fn r8_and_the_key_are_in_the_subgroup_and_not_the_identity() {
             });
             assert_eq!(broken.unwrap(), ["the key is in the subgroup"]);
         }
+    });
+}
 
-        // The identity has no table, so these cannot be consistent.
-        let no_r8 = own(target).with_r8(Known::of(0)).broken();
-        assert!(no_r8.contains(&"R8 is not the identity".into()), "{no_r8:?}");
-        let no_key = Batch::new(target, last as u64, Draft::new(Payment, NEWCOMER, FRIEND, 0)).broken();
-        assert!(no_key.contains(&"a point's multiples".into()), "{no_key:?}");
+#[test]
+fn neither_r8_nor_the_key_is_the_identity() {
+    at_every_size(|target| {
+        let last = target.slots() - 1;
+        // The identity is eight times a point of order 8, which has a table. The signer tries amounts until that
+        // point leaves the sum.
+        let eighth = Known::unknown(of_order(8));
+        let broken = (1..99).find_map(|amount| {
+            let batch =
+                Batch::new(target, last as u64, Draft::new(Payment, THIEF, FRIEND, amount)).with_r8(Known::of(0));
+            let term = terms(&batch)[0];
+            let mut plan = with_term(batch.plan(), term, |term| Term::new(eighth, &term.small_digits()));
+            plan.eighths[term - 1] = eighth.point;
+            (plan.sums().last().unwrap()[0].double() == Point::ZERO).then(|| batch.broken_with(plan, &[]))
+        });
+        assert_eq!(broken.unwrap(), ["R8 is not the identity"]);
+
+        // The thief spends a deposit to an account with no key. Only the division by that key's `x` is in its way.
+        let funded = Forgery::new(target, start()).apply(last - 1, Draft::new(Deposit, NEWCOMER, NEWCOMER, 9));
+        let theft = Draft { signer: secret(THIEF), ..Draft::new(Payment, NEWCOMER, THIEF, 9) };
+        let batch = Batch::of(target, last as u64, funded.apply(last, theft));
+        let plan = with_term(batch.plan(), terms(&batch)[1], |term| Term::new(Known::of(1), &term.small_digits()));
+        assert_eq!(batch.broken_with(Plan { ignored: "a point's multiples", ..plan }, &[]), ["a point's multiples"]);
     });
 }
