@@ -1,4 +1,4 @@
-//! What a batch of payments costs the workers, on BLS12-381 with blobs. It proves one slice of each kind, each on one
+//! What a batch of payments costs the workers, on BLS12-381 with blobs. It proves a slice of each kind, each on one
 //! thread, and multiplies their processor times by how many such slices each size has. It needs Linux.
 //!
 //!     cargo run --release -p tutti-prover --example batch_cost -- --rollup --sizes 12
@@ -44,10 +44,16 @@ struct Case {
     /// How many times each slice is proven. The median counts.
     #[arg(long, default_value_t = 3)]
     repeats: usize,
+    /// Prove so many slices of each common kind at once, as a busy machine does.
+    #[arg(long, default_value_t = 1)]
+    side_by_side: usize,
+    /// Make no shifted copies of the keys, as for a slice that a worker has only just taken over.
+    #[arg(long)]
+    stand_in: bool,
 }
 
-/// The seconds that a slice takes before the seal if its payments have come, and those that it takes after.
-type Seconds = [f64; 2];
+/// The seconds that each task takes.
+type Seconds = BTreeMap<Task, f64>;
 
 fn main() {
     let case = Case::parse();
@@ -71,19 +77,30 @@ fn report(case: Case, circuit: Arc<dyn Circuit<Fr>>, role_of: impl Fn(SliceId) -
     let start = thread_seconds();
     let inputs = circuit.split(batch).unwrap().inputs;
     println!("{} bytes, split in {:.2} s", batch.len(), thread_seconds() - start);
-    let first_of_each = BTreeMap::from_iter((0..circuit.shape().active).rev().map(|slice| (role_of(slice), slice)));
-    let seconds: BTreeMap<Role, Seconds> = std::thread::scope(|scope| {
-        let threads = Vec::from_iter(first_of_each.into_iter().map(|(role, slice)| {
-            let (circuit, input) = (&circuit, &inputs[slice as usize]);
+    let mut by_role = BTreeMap::<Role, Vec<SliceId>>::new();
+    (0..circuit.shape().active).for_each(|slice| by_role.entry(role_of(slice)).or_default().push(slice));
+    let is_early = |role| matches!(role, Role::Slots | Role::Signatures);
+    let seconds: BTreeMap<Role, [f64; 2]> = std::thread::scope(|scope| {
+        let start = |&slice: &SliceId| {
+            let (circuit, input) = (circuit.clone(), &inputs[slice as usize]);
             let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build().unwrap();
-            (role, scope.spawn(move || pool.install(|| time_slice(circuit.clone(), slice, input, case.repeats))))
+            scope.spawn(move || pool.install(|| time_slice(circuit, slice, input, case)))
+        };
+        let threads = Vec::from_iter(by_role.iter().map(|(&role, slices)| {
+            (role, Vec::from_iter(slices.iter().take(if is_early(role) { case.side_by_side } else { 1 }).map(start)))
         }));
-        let median = |(role, thread): (Role, std::thread::ScopedJoinHandle<(f64, Vec<Seconds>)>)| {
-            let (witness, seconds) = thread.join().unwrap();
-            let [first, later] = seconds[seconds.len() / 2];
-            let count = (0..circuit.shape().active).filter(|&slice| role_of(slice) == role).count();
-            println!("{count:5} × {role:?}: {first:.2} + {later:.2} s, with a witness of {witness:.2} s");
-            (role, if matches!(role, Role::Slots | Role::Signatures) { [first, later] } else { [0.0, first + later] })
+        let median = |(role, threads): (Role, Vec<std::thread::ScopedJoinHandle<Vec<Seconds>>>)| {
+            let runs = Vec::from_iter(threads.into_iter().flat_map(|thread| thread.join().unwrap()));
+            let (mut parts, mut by_task) = ([0.0; 2], String::new());
+            for task in Task::ALL {
+                let mut seconds = Vec::from_iter(runs.iter().map(|run| run[&task]));
+                seconds.sort_by(f64::total_cmp);
+                parts[usize::from(task.challenges_needed() > 0)] += seconds[seconds.len() / 2];
+                by_task += &format!(" {} {:.0}", task.name(), 1e3 * seconds[seconds.len() / 2]);
+            }
+            let [first, later] = parts;
+            println!("{:5} × {role:?}: {first:.2} + {later:.2} s. In ms:{by_task}", by_role[&role].len());
+            (role, if is_early(role) { parts } else { [0.0, first + later] })
         };
         threads.into_iter().map(median).collect()
     });
@@ -99,34 +116,26 @@ fn report(case: Case, circuit: Arc<dyn Circuit<Fr>>, role_of: impl Fn(SliceId) -
     }
 }
 
-/// The time of the witness alone, and the times of a warm worker, from the shortest. The challenges are made up, which
-/// changes no task's work.
-fn time_slice(circuit: Arc<dyn Circuit<Fr>>, slice: SliceId, input: &Bytes, repeats: usize) -> (f64, Vec<Seconds>) {
-    let shape = circuit.shape();
-    let key = SliceKey::generate(&Secrets::<Bls12_381>::from_seed(b"benchmark"), &shape, slice);
-    let prover = Prover::<Bls12_381>::new(circuit.clone(), &Budget::new(MEMORY_BYTES, 1));
+/// The times of a warm worker, for each repeat. The challenges are made up, which changes no task's work.
+fn time_slice(circuit: Arc<dyn Circuit<Fr>>, slice: SliceId, input: &Bytes, case: Case) -> Vec<Seconds> {
+    let key = SliceKey::generate(&Secrets::<Bls12_381>::from_seed(b"benchmark"), &circuit.shape(), slice);
+    let prover = Prover::<Bls12_381>::new(circuit, &Budget::new(MEMORY_BYTES, 1));
     prover.set_expected_slices(&[slice]);
-    while prover.precompute(slice, &key) {}
+    while !case.stand_in && prover.precompute(slice, &key) {}
 
     let mut scalars = (2u64..).map(|number| Fr::from(number).inverse().unwrap().pow([5]));
     let time = |_| {
         let challenges = [2, 3, 1, 14].map(|words| Bytes::from_iter(scalars.by_ref().take(words).flat_map(to_word)));
-        let (start, mut later) = (thread_seconds(), 0.0);
+        let mut last = thread_seconds();
         let mut run = prover.start(slice, input).unwrap();
-        for task in Task::of_circuit(false) {
-            let task_start = thread_seconds();
+        let time_task = |task: Task| {
             run.run(task, Some(&key), &challenges[..task.round() as usize]).unwrap();
-            if task.challenges_needed() > 0 {
-                later += thread_seconds() - task_start;
-            }
-        }
-        [thread_seconds() - start - later, later]
+            let start = std::mem::replace(&mut last, thread_seconds());
+            (task, last - start)
+        };
+        Task::of_circuit(false).map(time_task).collect()
     };
-    let mut seconds = Vec::from_iter((0..repeats).map(time));
-    seconds.sort_by(|a, b| (a[0] + a[1]).total_cmp(&(b[0] + b[1])));
-    let start = thread_seconds();
-    circuit.witness(slice, input).unwrap();
-    (thread_seconds() - start, seconds)
+    (0..case.repeats).map(time).collect()
 }
 
 fn thread_seconds() -> f64 {
