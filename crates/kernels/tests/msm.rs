@@ -6,7 +6,7 @@ use ark_ff::{AdditiveGroup, Field, PrimeField, UniformRand};
 use ark_std::rand::Rng;
 use ark_std::rand::seq::SliceRandom;
 use ark_std::test_rng;
-use tutti_kernels::{Backend, Bases, Group, PreparedBases, ShiftedBases, Shifting};
+use tutti_kernels::{Backend, Bases, Column, Group, PreparedBases, ShiftedBases, Shifting};
 
 type Bn254 = ark_bn254::g1::Config;
 type Bls12_381 = ark_bls12_381::g1::Config;
@@ -33,6 +33,7 @@ fn skewed<F: PrimeField>(len: usize) -> Vec<(&'static str, Vec<F>)> {
         ("small", (0..len).map(|_| F::from(rng.r#gen::<i32>())).collect()),
         ("few values", (0..len).map(|_| *few.choose(rng).unwrap()).collect()),
         ("many values", (0..len).map(|_| *many.choose(rng).unwrap()).collect()),
+        ("pairs", (0..len).map(|i| many[i / 2 % 1000] + F::from(i as u64 / 2000)).collect()),
         ("edges", (0..len).map(|_| *edges.choose(rng).unwrap()).collect()),
         ("equal tail", (0..len).map(|i| if i < len / 3 { F::rand(rng) } else { few[1] }).collect()),
         ("zero tail", (0..len).map(|i| if i < len / 3 { F::rand(rng) } else { F::ZERO }).collect()),
@@ -89,6 +90,9 @@ fn sums_are_right<G: Group>(len: usize, kinds_of_bases: usize, threads: &[usize]
                 let sums = [bases.msm(&scalars), prepared.msm(&scalars)].into_iter();
                 let sums = Vec::from_iter(sums.chain(shifted.iter().map(|table| table.msm(&scalars))));
                 assert_eq!(sums, [expected; 5], "{len} {kind} scalars, {bases_kind} bases, {how}");
+                let column = Column::from_slice(&scalars);
+                let sums = [prepared.msm_with_repeats(column.clone()), shifted[1].msm_with_repeats(column)];
+                assert_eq!(sums, [expected; 2], "{len} {kind} scalars that may repeat, {bases_kind} bases, {how}");
             });
         }
     }

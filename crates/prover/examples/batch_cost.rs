@@ -139,6 +139,8 @@ fn time_slice(circuit: Arc<dyn Circuit<Fr>>, slice: SliceId, input: &Bytes, case
 }
 
 fn thread_seconds() -> f64 {
+    // The kernel brings the count up to date only at a tick, or when the thread yields.
+    std::thread::yield_now();
     let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
     statistics.split(' ').next().unwrap().parse::<f64>().unwrap() / 1e9
 }

@@ -5,7 +5,7 @@ use std::ops::{Deref, Range};
 
 use ark_ec::short_weierstrass::Projective;
 
-use super::{Bases, msm, plain_plan, sums};
+use super::{Bases, msm, plain_plan, repeats, sums};
 use crate::buffer::Buffer;
 use crate::interface::ROWS_PER_TASK;
 use crate::interface::form::{Adder, Form};
@@ -51,6 +51,11 @@ impl<G: Group> PreparedBases<G> {
     pub fn msm(&self, scalars: &[G::ScalarField]) -> Projective<G> {
         let plan = |len, are_long| plain_plan::<G>(len, are_long, threads::share());
         msm(&self.adder(), &self.points, self.len(), scalars, plan)
+    }
+
+    /// The same sum, sooner if some scalars are equal. Looking for those takes about a hundredth of an MSM.
+    pub fn msm_with_repeats(&self, mut scalars: Column<G::ScalarField>) -> Projective<G> {
+        repeats::take(&self.adder(), &self.points, &mut scalars) + self.msm(&scalars)
     }
 
     /// The sum of each of some small sets of these points. Set `k` has those at `members[bounds[k]..bounds[k + 1]]`.

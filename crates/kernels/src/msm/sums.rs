@@ -5,10 +5,11 @@ use std::mem::swap;
 use ark_ec::short_weierstrass::Affine;
 use rayon::prelude::*;
 
+use super::buckets::Workspace;
+use crate::Group;
 use crate::buffer::prefetch_all;
 use crate::interface::batch::{Addition, Ahead, BATCH_LEN, Batch, pad};
 use crate::interface::form::Adder;
-use crate::{Group, threads};
 
 /// How many sets are summed side by side.
 const SETS_PER_TASK: usize = 2 * BATCH_LEN;
@@ -21,11 +22,9 @@ pub(super) fn of_sets<G: Group>(
     members: &[u32],
     sums: &mut [G::Point],
 ) {
-    // Each job takes new memory for its scratch.
-    let tasks_per_job = sums.len() / SETS_PER_TASK / (4 * threads::share());
-    sums.par_chunks_mut(SETS_PER_TASK).with_min_len(tasks_per_job).enumerate().for_each_init(
-        || adder.scratch(),
-        |scratch, (task, sums)| {
+    sums.par_chunks_mut(SETS_PER_TASK).enumerate().for_each(|(task, sums)| {
+        Workspace::borrow(|workspace| {
+            let scratch = workspace.scratch(adder);
             let bounds = &bounds[task * SETS_PER_TASK..][..=sums.len()];
             let member = |set: usize, turn: u32| members[(bounds[set] + turn) as usize] as usize;
             let mut sets = Vec::from_iter(0..sums.len());
@@ -53,8 +52,8 @@ pub(super) fn of_sets<G: Group>(
                 adder.run(Batch { sums, bases, groups, base_groups: groups.len(), scratch, ahead });
             }
             adder.reduce(sums);
-        },
-    );
+        });
+    });
 }
 
 /// The sum of all of these points, of which there is at least one.

@@ -62,9 +62,15 @@ impl<C: Curve> SliceKey<C> {
         loaded: &LoadedSlice<C::Scalar>,
         column: usize,
     ) -> Projective<C::G1> {
-        let sums = self.shifted.get().and_then(|copies| loaded.shifted_sets().get(&copies, column));
-        let by_sets = wires::commit_by_sets(slice, column, &self.bases, sums.as_deref());
-        by_sets.unwrap_or_else(|| self.commit(&wires::on_domain(slice, column)))
+        let copies = self.shifted.get();
+        let sums = copies.as_ref().and_then(|copies| loaded.shifted_sets().get(copies, column));
+        wires::commit_by_sets(slice, column, &self.bases, sums.as_deref()).unwrap_or_else(|| {
+            let OnDomain(values) = wires::on_domain(slice, column);
+            match copies.as_ref().and_then(|copies| copies.finished.get()) {
+                Some(shifted) => shifted.msm_with_repeats(values),
+                None => self.bases.msm_with_repeats(values),
+            }
+        })
     }
 
     /// Makes the next part of the key's copies, or of a slice's sums in them. False if there is nothing to make, or no

@@ -6,7 +6,8 @@
 //! [a] = Σ_row a(row)·key[row] = Σ_variable value·(Σ_(its rows) key[row])
 //! ```
 //!
-//! That is one addition for such a cell, where the MSM would spend one in every window.
+//! That is one addition for such a cell, where the MSM would spend one in every window. The MSM does the same for
+//! variables whose values happen to be equal: digits, padding, and the paths of busy accounts.
 
 use std::mem::replace;
 use std::ops::Range;
@@ -36,11 +37,11 @@ pub fn commit_by_sets<G: Group>(
     };
     let sets = of_wire.count();
     if let Some(shifted) = shifted {
-        return Some(shifted.msm(&values(0..sets)));
+        return Some(shifted.msm_with_repeats(values(0..sets)));
     }
     // As many sets at a time as a column's memory has room for the points of.
     let parts = (0..sets).step_by(key.sums_max()).map(|first| first..sets.min(first + key.sums_max()));
-    Some(parts.map(|part| key.sums(&bounds[part.start..=part.end], rows).msm(&values(part))).sum())
+    Some(parts.map(|part| key.sums(&bounds[part.start..=part.end], rows).msm_with_repeats(values(part))).sum())
 }
 
 /// One wire's values.
