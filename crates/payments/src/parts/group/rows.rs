@@ -148,7 +148,8 @@ impl Term {
         });
         builder.labelled("the step", |builder| {
             let numerators = each(count, |j| {
-                let [plus, minus] = [(after(j), before[j]), (before[j], after(j))].map(|(a, b)| builder.mul(a.r, b.v));
+                // `v` goes first, since its own rows have it on wire A. On wire B it would be one more term of an MSM.
+                let [plus, minus] = [(after(j), before[j]), (before[j], after(j))].map(|(a, b)| builder.mul(b.v, a.r));
                 builder.sub(plus, minus)
             });
             (0..count).for_each(|j| builder.constrain(Gate::ZERO.qm(1).qc(-1), [numerators[j], scales[j], digits[j]]));
