@@ -262,6 +262,11 @@ impl<F: Modulus<N>, const N: usize> Columns<F, N> {
         self.sums[at] = value;
     }
 
+    #[inline(always)]
+    pub(crate) fn column_mut(&mut self, at: usize) -> &mut Vector {
+        &mut self.sums[at]
+    }
+
     /// Adds `limb * lanes` at column `at`: 2 N IFMA.
     #[inline(always)]
     pub(crate) fn add_row(&mut self, at: usize, limb: Vector, lanes: &Lanes<F, N>) {
@@ -269,7 +274,7 @@ impl<F: Modulus<N>, const N: usize> Columns<F, N> {
         each!(j in 0..N => self.sums[at + j + 1] = self.sums[at + j + 1].add_high(limb, lanes.0[j]));
     }
 
-    /// Adds a square to columns that are still zero: N (N + 1) IFMA.
+    /// Doubles the columns, and adds a square: N (N + 1) IFMA.
     #[inline(always)]
     pub(crate) fn start_with_square(&mut self, lanes: &Lanes<F, N>) {
         let (sums, limbs) = (&mut self.sums, &lanes.0);

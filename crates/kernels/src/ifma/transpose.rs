@@ -4,10 +4,8 @@ use std::arch::x86_64::*;
 
 use super::vector::{Vector, each};
 
-/// Four words at any address. They are read as volatile, so that they keep their place in a loop.
-#[derive(Clone, Copy)]
-#[repr(C, packed)]
-struct Quad(__m256i);
+/// The lanes whose words share a vector on their way.
+const PAIRS: [[usize; 2]; 4] = [[0, 2], [1, 3], [4, 6], [5, 7]];
 
 /// The last shuffles of [`cross`].
 static QUARTERS: [Vector; 2] = [Vector::new([0, 1, 8, 9, 4, 5, 12, 13]), Vector::new([2, 3, 10, 11, 6, 7, 14, 15])];
@@ -19,14 +17,16 @@ static QUARTERS: [Vector; 2] = [Vector::new([0, 1, 8, 9, 4, 5, 12, 13]), Vector:
 #[inline(always)]
 pub(crate) unsafe fn load_quads(from: &[*const u64; 8], offset: usize) -> [Vector; 4] {
     let mut pairs = const { [Vector::ZERO; 4] };
-    // SAFETY: the caller vouches for these words, and a `Quad` needs no alignment.
+    // SAFETY: the caller vouches for these words, and the loads need no alignment.
     unsafe {
         each!(k in 0..4 => {
-            let low = _mm512_castsi256_si512(from[k].add(offset).cast::<Quad>().read_volatile().0);
-            pairs[k] = Vector(_mm512_inserti64x4::<1>(low, from[k + 4].add(offset).cast::<Quad>().read_volatile().0));
+            let low = _mm512_castsi256_si512(_mm256_loadu_si256(from[PAIRS[k][0]].add(offset).cast()));
+            pairs[k] = Vector(_mm512_inserti64x4::<1>(low, _mm256_loadu_si256(from[PAIRS[k][1]].add(offset).cast())));
         });
     }
-    cross(pairs, QUARTERS)
+    let ([a, b], [c, d]) = (pairs[0].zip(pairs[1]), pairs[2].zip(pairs[3]));
+    let ([first, third], [second, fourth]) = (a.unzip_pairs(c), b.unzip_pairs(d));
+    [first, second, third, fourth]
 }
 
 /// The reverse of [`load_quads`].

@@ -155,6 +155,22 @@ impl Vector {
         Self(intrinsic!(_mm512_permutexvar_epi64(from.0, self.0)))
     }
 
+    /// The even lanes of both in turn, and the odd ones.
+    #[inline(always)]
+    pub(crate) fn zip(self, other: Self) -> [Self; 2] {
+        intrinsic!([Self(_mm512_unpacklo_epi64(self.0, other.0)), Self(_mm512_unpackhi_epi64(self.0, other.0))])
+    }
+
+    /// The even pairs of lanes of `self` and then of `other`, and the odd ones.
+    #[inline(always)]
+    pub(crate) fn unzip_pairs(self, other: Self) -> [Self; 2] {
+        let (a, b) = (self.0, other.0);
+        intrinsic!([
+            Self(_mm512_shuffle_i64x2::<0b10_00_10_00>(a, b)),
+            Self(_mm512_shuffle_i64x2::<0b11_01_11_01>(a, b))
+        ])
+    }
+
     /// Lane k of the result is lane `from[k] % 16` of `self` followed by `other`.
     #[inline(always)]
     pub(crate) fn permute_with(self, other: Self, from: Self) -> Self {

@@ -7,19 +7,20 @@
 //! ```
 //!
 //! The first of two [`passes`] multiplies the runs together, and the second takes the inverse of that product apart.
-//! Four of an addition's six products come in pairs with a factor in common, so each pair shares a [`ladder`]. Each
-//! step of a [`slot`] has a plain loop of its own, since more would not fit the registers.
+//! Four of an addition's six products come in pairs with a factor in common, so each pair shares a [`ladder`]. The
+//! steps of a [`slot`] come in [`pieces`], so that those with no products can fill the gaps of the others.
 
 mod ladder;
 mod ordered;
 mod passes;
+mod pieces;
 mod points;
 mod rotate;
 mod slot;
 
 use std::arch::x86_64::*;
 
-use passes::Passes;
+use passes::{Passes, SPARE_GROUPS};
 use points::{Offsets, Point};
 pub(crate) use rotate::rotate;
 use slot::Slot;
@@ -36,7 +37,7 @@ const ARRAY_BYTES_MAX: usize = 1 << 32;
 
 /// For each group, a slot and two lines of offsets.
 pub(crate) const fn scratch_lines(limbs: usize) -> usize {
-    (4 * limbs + 2) * (BATCH_LEN_MAX / LANES)
+    (4 * limbs + 2) * (BATCH_LEN_MAX / LANES + SPARE_GROUPS)
 }
 
 /// Does the batch. False, with no sum written, if it may hold a doubling, a cancellation or a point at infinity.
@@ -48,10 +49,10 @@ where
     if size_of_val(*sums).max(size_of_val(*bases)) > ARRAY_BYTES_MAX {
         return false;
     }
-    let (offsets, scratch) = scratch.split_at_mut(groups.len());
+    let (offsets, scratch) = scratch.split_at_mut(groups.len() + SPARE_GROUPS);
     let (later, scratch) = scratch.split_at_mut(groups.len());
     let (offsets, later) = (bytemuck::cast_slice_mut(offsets), bytemuck::cast_slice_mut(later));
-    let slots = bytemuck::cast_slice_mut::<_, Slot<F, N>>(&mut scratch[..4 * N * groups.len()]);
+    let slots = bytemuck::cast_slice_mut::<_, Slot<F, N>>(&mut scratch[..4 * N * (groups.len() + SPARE_GROUPS)]);
     // SAFETY: the vector backend is only chosen on a processor that has its features.
     // Both passes need offsets of points in the arrays: each index is checked first, and no offset overflows.
     unsafe {
@@ -78,11 +79,12 @@ ifma! {
         assert!(groups.is_empty() || largest.iter().all(|lane| lane.target() < targets && lane.source() < sources));
     }
 
-    /// Multiplies each index by the size of a point. The product wraps, which drops the sign.
+    /// Multiplies each index by the size of a point. The product wraps, which drops the sign. Any further
+    /// offsets repeat the last group's.
     fn find_offsets<const W: usize>(groups: &[[Addition; LANES]], offsets: &mut [Offsets]) {
-        let (size, mut groups) = (_mm512_set1_epi32(size_of::<Point<W>>() as i32), groups.iter());
+        let (size, mut groups, mut group) = (_mm512_set1_epi32(size_of::<Point<W>>() as i32), groups.iter(), Vector::ZERO);
         for offsets in offsets {
-            let group = groups.next().map_or(Vector::ZERO, |group| bytemuck::must_cast(*group));
+            group = groups.next().map_or(group, |group| bytemuck::must_cast(*group));
             *offsets = bytemuck::must_cast(Vector(_mm512_mullo_epi32(group.0, size)));
         }
     }

@@ -1,10 +1,12 @@
 //! Loads and stores that the compiler must leave where they are.
 //!
 //! It keeps arithmetic in the order of the source, but moves plain memory accesses, and drags along what feeds them.
-//! It also parks constants in registers, runs short of those, and spills. Volatile accesses stay put.
+//! It also sinks arithmetic towards its use, unless that is [pinned](pin), and parks constants in registers, runs short of those, and spills. Volatile accesses stay put.
 //!
 //! For the same reason arrays in this module start as `const { [x; N] }`. A plain `[x; N]` is a loop to the compiler,
 //! which sinks the arithmetic before a loop to below it.
+
+use std::arch::asm;
 
 use crate::ifma::field::Lanes;
 use crate::ifma::modulus::Modulus;
@@ -14,6 +16,26 @@ use crate::ifma::vector::{Vector, each};
 pub(super) fn read<T: Copy>(place: &T) -> T {
     // SAFETY: a reference is valid to read.
     unsafe { std::ptr::read_volatile(place) }
+}
+
+#[inline(always)]
+pub(super) fn write<T: Copy>(place: &mut T, value: T) {
+    // SAFETY: a mutable reference is valid to write.
+    unsafe { std::ptr::write_volatile(place, value) }
+}
+
+/// Has the vector worked out by this point, and in a register. It takes no instruction.
+#[inline(always)]
+pub(super) fn pin(vector: &mut Vector) {
+    #[target_feature(enable = "avx512f")]
+    #[inline]
+    fn pinned(mut vector: Vector) -> Vector {
+        // SAFETY: the assembly is empty.
+        unsafe { asm!("/* {} */", inout(zmm_reg) vector.0, options(nostack, preserves_flags)) };
+        vector
+    }
+    // SAFETY: the vector backend is only chosen on a processor that has its features.
+    *vector = unsafe { pinned(*vector) };
 }
 
 /// A word in every lane, read from memory where it is used.
@@ -43,7 +65,6 @@ impl<F: Modulus<N>, const N: usize> Lanes<F, N> {
 
     #[inline(always)]
     pub(super) fn set(&mut self, lanes: Self) {
-        // SAFETY: a mutable reference is valid to write.
-        each!(i in 0..N => unsafe { std::ptr::write_volatile(&mut self.0[i], lanes.0[i]) });
+        each!(i in 0..N => write(&mut self.0[i], lanes.0[i]));
     }
 }

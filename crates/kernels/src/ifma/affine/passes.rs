@@ -1,18 +1,20 @@
-//! The two passes over a batch.
+//! The two passes over a batch. Each is a pipeline: while one group is multiplied, its neighbours do other steps in the
+//! gaps, a [piece](super::pieces) at a time.
 
-use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1, _mm_prefetch};
+use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1};
+use std::hint::black_box;
 
-use super::ordered::read;
-use super::points::{Offsets, Point, SOURCE, TARGET, lift, load, store};
-use super::slot::Slot;
+use super::pieces::Pieces;
+use super::points::{Fetching, Loading, Offsets, Point, Storing, Words};
+use super::slot::{Filling, FindingX, FindingY, Ripple, Slot, Squaring};
 use crate::buffer::{align_stack, prefetch};
 use crate::ifma::field::Lanes;
 use crate::ifma::modulus::{Modulus, times};
-use crate::ifma::vector::{Vector, each, ifma};
+use crate::ifma::vector::{Vector, ifma};
 use crate::interface::batch::{Addition, LANES};
 
-/// The backward pass takes this many groups through all of its steps, so that they stay in the first-level cache.
-const BLOCK_LEN: usize = 16;
+/// The pipelines run past a batch's last group, into so many more slots and offsets. Nothing comes of those slots.
+pub(super) const SPARE_GROUPS: usize = 3;
 
 /// A batch's points, where each addition finds its two, and what to fetch for the next batch.
 pub(super) struct Passes<'a, const W: usize> {
@@ -20,9 +22,9 @@ pub(super) struct Passes<'a, const W: usize> {
     pub bases: &'a [Point<W>],
     pub groups: &'a [[Addition; LANES]],
     pub base_groups: usize,
-    /// For each group.
+    /// For each group, and then the last group's again for each spare one.
     pub offsets: &'a [Offsets],
-    /// As many, of the next batch.
+    /// One for each group, of the next batch.
     pub later: &'a [Offsets],
     /// Digits that will be read next.
     pub words: &'a [u32],
@@ -42,32 +44,42 @@ impl<const W: usize> Passes<'_, W> {
         ) -> Option<[Lanes<F, N>; 2]> {
             align_stack();
             let (mut products, mut lowest_y) = ([Lanes::splat(&F::R); 2], Vector::splat(!0));
-            for index in 0..=slots.len() {
-                if let Some(slot) = slots.get_mut(index) {
-                    let (sources, bound) = if index < self.base_groups {
-                        (self.bases, const { &Lanes::<F, N>::constant(F::P) })
-                    } else {
-                        (&*self.sums, const { &Lanes::<F, N>::constant(times(F::P, 4)) })
-                    };
-                    // SAFETY: the caller vouches for the offsets.
-                    let [x2, y2] = unsafe { load::<F, N, W>(sources.as_ptr(), &self.offsets[index], SOURCE) };
-                    // SAFETY: as above.
-                    let [x1, y1] = unsafe { load::<F, N, W>(self.sums.as_ptr(), &self.offsets[index], TARGET) };
-                    lowest_y = lowest_y.min(y1.0[0]).min(y2.0[0]);
-                    let subtract = bytemuck::must_cast::<_, Vector>(self.groups[index]).negative();
-                    slot.prepare([x1, y1], [x2, y2.blend(!subtract, bound.get() - y2)]);
-                }
-                if let Some(next) = self.offsets.get(index + 1) {
-                    each!(lane in 0..8 => self.prefetch_points::<_MM_HINT_T0>(&next[lane]));
-                }
-                if let Some(before) = index.checked_sub(1) {
-                    slots[before].multiply(&mut products[before % 2]);
+            let (mut words, last) = (const { [[[[Vector::ZERO; W]; 2]; 2]; 2] }, self.groups.len() - 1);
+            // SAFETY: the caller vouches for the offsets.
+            unsafe {
+                if const { N <= 5 } {
+                    // A short ladder hides too little to pay for the words' way through memory.
+                    for index in 0..=last + 1 {
+                        if index <= last {
+                            self.loading::<N>(index, &mut words[0]).0.run(N);
+                            self.filling(index, &words[0], &mut slots[index], &mut lowest_y).run(N);
+                        }
+                        let mut fetching = self.loading::<N>(index, &mut words[1]).1;
+                        if let Some(before) = index.checked_sub(1) {
+                            slots[before].multiply(&mut products[before % 2], &mut fetching);
+                        }
+                    }
+                } else {
+                    for (index, words) in words.iter_mut().enumerate() {
+                        self.loading::<N>(index, words).run(N);
+                    }
+                    self.filling(0, &words[0], &mut slots[0], &mut lowest_y).run(N);
+                    for index in 0..=last {
+                        let [slot, next] = slots[index..].first_chunk_mut().expect("there are spare slots");
+                        let [even, odd] = &mut words;
+                        // Without the box, the compiler makes this choice again for every address.
+                        let (newer, older) = black_box(if index % 2 == 0 { (even, odd) } else { (odd, even) });
+                        let filling = self.filling((index + 1).min(last), older, next, &mut lowest_y);
+                        slot.multiply(&mut products[index % 2], &mut (self.loading::<N>(index + 2, newer), filling));
+                    }
                 }
             }
             (lowest_y.nonzero() == u8::MAX).then_some(products)
         }
 
         /// Takes minus the inverses of those products apart, and writes the sums.
+        ///
+        /// The spare slots' sums go to the last group's targets, before that group's own.
         ///
         /// # Safety
         /// The targets' offsets must be those of points in `sums`.
@@ -78,81 +90,67 @@ impl<const W: usize> Passes<'_, W> {
             mut inverses: [Lanes<F, N>; 2],
         ) {
             align_stack();
-            for (block, slots) in slots.chunks_mut(BLOCK_LEN).enumerate().rev() {
-                let first = block * BLOCK_LEN;
-                self.find_slopes(first, slots, &mut inverses);
-                // Five limbs are too few sums to keep the multipliers busy, so their slots go two at a time.
-                let paired = if const { N <= 5 } { slots.len() / 2 * 2 } else { 0 };
-                let (pairs, singles) = slots.split_at_mut(paired);
+            let (sums, mut square) = (self.sums.as_mut_ptr(), Lanes::ZERO);
+            // The next batch's sources are taken for bases.
+            let arrays = [sums.cast_const(), self.bases.as_ptr()];
+            for (index, offsets) in self.later.iter().enumerate().rev() {
+                let [slot, squared, done] = slots[index..].first_chunk_mut().expect("there are spare slots");
+                prefetch(self.words.as_ptr().wrapping_add(self.words.len().min(16 * index)));
+                let fetching = Fetching::<N, W, _MM_HINT_T1, 0, 4> { arrays, offsets };
+                slot.multiply(&mut inverses[index % 2], &mut (FindingX::new(squared, &square), fetching));
+
                 // SAFETY: the caller vouches for the offsets.
-                unsafe {
-                    self.write_sums::<F, N, 2>(first, pairs.as_chunks_mut().0);
-                    self.write_sums::<F, N, 1>(first + paired, singles.as_chunks_mut().0);
+                let mut storing = unsafe { Storing::new(sums, &self.offsets[index + 2], done) };
+                let finding_y = FindingY::new(squared, index + 1 < self.base_groups);
+                let fetching = Fetching::<N, W, _MM_HINT_T1, 4, 8> { arrays, offsets };
+                if const { N > 5 } {
+                    (finding_y, (storing.of::<0>(), fetching)).run(N);
+                    (Squaring::new(slot, &mut square), storing.of::<1>()).run(N);
+                } else {
+                    // Five limbs are too few sums to keep the multipliers busy, so two products go in lockstep.
+                    ((finding_y, Squaring::new(slot, &mut square)), (storing.of::<0>(), fetching)).run(N);
+                    storing.of::<1>().run(N);
                 }
             }
+            FindingX::new(&mut slots[0], &square).run(N);
+            FindingY::new(&mut slots[0], self.base_groups > 0).run(N);
+            for index in [1, 0] {
+                // SAFETY: as above.
+                let mut storing = unsafe { Storing::new(sums, &self.offsets[index], &slots[index]) };
+                storing.of::<0>().run(N);
+                storing.of::<1>().run(N);
+            }
         }
     }
 
-    /// The first step back, for the slots from `first` on.
-    #[inline(always)]
-    fn find_slopes<F: Modulus<N>, const N: usize>(
-        &self,
-        first: usize,
-        slots: &mut [Slot<F, N>],
-        inverses: &mut [Lanes<F, N>; 2],
-    ) {
-        let later = &self.later[first..][..slots.len()];
-        for (index, (slot, later)) in slots.iter_mut().zip(later).enumerate().rev() {
-            self.fetch::<0, 3>(later);
-            prefetch(self.words.as_ptr().wrapping_add(self.words.len().min(16 * (first + index))));
-            slot.multiply(&mut inverses[index % 2]);
-        }
-    }
-
-    /// The other steps, for the slots from `first` on, `K` of them in lockstep.
+    /// Loads a group, and asks for the next one's points to be in the first-level cache.
     ///
     /// # Safety
-    /// The targets' offsets must be those of points in `sums`.
+    /// The offsets must be those of points in the arrays.
     #[inline(always)]
-    unsafe fn write_sums<F: Modulus<N>, const N: usize, const K: usize>(
-        &mut self,
-        first: usize,
-        slots: &mut [[Slot<F, N>; K]],
-    ) {
-        let (offsets, later) = (self.offsets[first..].as_chunks::<K>().0, self.later[first..].as_chunks::<K>().0);
-        for (slots, later) in slots.iter_mut().zip(later) {
-            each!(k in 0..K => self.fetch::<3, 5>(&later[k]));
-            Slot::find_x(slots);
-        }
-        for (index, (slots, (offsets, later))) in slots.iter().zip(offsets.iter().zip(later)).enumerate() {
-            each!(k in 0..K => self.fetch::<5, 8>(&later[k]));
-            let mut y = Slot::find_y(slots);
-            // With a base, y is below 3p already.
-            if first + K * (index + 1) > self.base_groups {
-                each!(k in 0..K => y[k] = lift(y[k]));
-            }
-            // SAFETY: the caller vouches for the offsets.
-            each!(k in 0..K => unsafe { store(self.sums.as_mut_ptr(), &offsets[k], [slots[k].x(), y[k]]) });
-        }
+    unsafe fn loading<'a, const N: usize>(
+        &'a self,
+        index: usize,
+        words: &'a mut Words<W>,
+    ) -> (Loading<'a, W>, Fetching<'a, N, W, _MM_HINT_T0, 0, 8>) {
+        let has_bases = index.min(self.groups.len() - 1) < self.base_groups;
+        let arrays = [self.sums.as_ptr(), if has_bases { self.bases } else { &*self.sums }.as_ptr()];
+        let [offsets, next] = self.offsets[index..].first_chunk().expect("there are spare offsets");
+        // SAFETY: the caller vouches for the offsets, and a spare group has the last one's array.
+        (unsafe { Loading::new(arrays, offsets, words) }, Fetching { arrays, offsets: next })
     }
 
-    /// Asks for the points of some lanes of a later group. In one burst they would fill the processor's queues and stall
-    /// it. The forward pass keeps those queues full by itself, so it asks for none.
     #[inline(always)]
-    fn fetch<const FROM: usize, const TO: usize>(&self, offsets: &Offsets) {
-        each!(lane in FROM..TO => self.prefetch_points::<_MM_HINT_T1>(&offsets[lane]));
-    }
-
-    /// Asks for an addition's two points, taking its source for a base.
-    #[inline(always)]
-    fn prefetch_points<const HINT: i32>(&self, offsets: &[u32; 2]) {
-        each!(half in 0..2 => {
-            let points = if half == SOURCE { self.bases.as_ptr() } else { self.sums.as_ptr() };
-            let point = points.wrapping_byte_add(read(&offsets[half]) as usize);
-            each!(line in 0..size_of::<Point<W>>().div_ceil(64) => {
-                // SAFETY: a prefetch is only a hint, at any address.
-                unsafe { _mm_prefetch::<HINT>(point.wrapping_byte_add(64 * line).cast()) };
-            });
-        });
+    fn filling<'a, F: Modulus<N>, const N: usize>(
+        &self,
+        index: usize,
+        words: &'a Words<W>,
+        slot: &'a mut Slot<F, N>,
+        lowest_y: &'a mut Vector,
+    ) -> Filling<'a, F, N, W> {
+        let bounds = const { &[Lanes::<F, N>::constant(times(F::P, 4)), Lanes::<F, N>::constant(F::P)] };
+        let subtracts = bytemuck::must_cast::<_, Vector>(self.groups[index]).negative();
+        let bound = &bounds[usize::from(index < self.base_groups)];
+        Filling { slot, words, subtracts, bound, lowest_y, ripples: [Ripple::NEW; 2] }
     }
 }

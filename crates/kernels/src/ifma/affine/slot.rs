@@ -6,22 +6,22 @@
 use bytemuck::{Pod, Zeroable};
 
 use super::ladder::pair_of_products;
-use super::ordered::read;
-use super::points::lift;
+use super::ordered::{constant, pin, read, write};
+use super::pieces::Pieces;
+use super::points::{Words, lift, lift_choice, lift_limb, limb};
 use crate::ifma::field::{Columns, Lanes};
-use crate::ifma::modulus::Modulus;
-use crate::ifma::vector::each;
+use crate::ifma::modulus::{LIMB_BITS, LIMB_MASK, Modulus, times};
+use crate::ifma::vector::{Vector, each};
 
-/// The steps come in the order of the methods, and some fields change their meaning on the way. The last steps take
-/// `K` slots in lockstep.
+/// The steps come in the order of this file, and the fields change their meaning on the way.
 #[derive(Clone, Copy)]
 #[repr(C)]
 pub(super) struct Slot<F, const N: usize> {
-    /// 4p - x2, loose. From `find_x` on it is x3.
+    /// Loose: 4p - x2, and after [`FindingX`] x3.
     x: Lanes<F, N>,
-    /// -y2, loose.
-    minus_y: Lanes<F, N>,
-    /// x1 - x2, carried. From `find_x` on it is x3 - x2, rippled.
+    /// Loose: -y2, and after [`FindingY`] y3.
+    y: Lanes<F, N>,
+    /// Rippled: x1 - x2, and after [`FindingX`] x3 - x2.
     run: Lanes<F, N>,
     /// Rippled: y1 - y2, then that times the runs before it, and then minus the slope.
     rise: Lanes<F, N>,
@@ -33,70 +33,170 @@ unsafe impl<F, const N: usize> Zeroable for Slot<F, N> {}
 unsafe impl<F: Copy + 'static, const N: usize> Pod for Slot<F, N> {}
 
 impl<F: Modulus<N>, const N: usize> Slot<F, N> {
-    #[inline(always)]
-    pub(super) fn prepare(&mut self, [x1, y1]: [Lanes<F, N>; 2], [x2, minus_y2]: [Lanes<F, N>; 2]) {
-        let minus_x2 = Lanes::p_times::<4>() - x2;
-        self.x.set(minus_x2);
-        self.run.set((x1 + minus_x2).carry());
-        self.minus_y.set(minus_y2);
-        self.rise.set((y1 + minus_y2).ripple());
-    }
-
-    /// Multiplies the rise by `chain`, and `chain` by the run.
+    /// Multiplies the rise by `chain`, and `chain` by the run, with other work `aside`.
     ///
     /// Forwards, `chain` is the product of the runs before this one. Backwards, it is minus the inverse of the product
     /// of those and this one, so the rise becomes minus the slope.
     #[inline(always)]
-    pub(super) fn multiply(&mut self, chain: &mut Lanes<F, N>) {
-        let [longer, rise] = pair_of_products(chain.get(), [&self.run, &self.rise]);
+    pub(super) fn multiply(&mut self, chain: &mut Lanes<F, N>, aside: &mut impl Pieces) {
+        let [longer, rise] = pair_of_products(chain.get(), [&self.run, &self.rise], aside);
         chain.set(longer);
         self.rise.set(rise.ripple());
     }
 
-    /// x3 = s² - (x1 - x2) - 2 x2, which is from -3.7 to 6 before it is lifted.
+    /// x3 and y3, loose.
     #[inline(always)]
-    pub(super) fn find_x<const K: usize>(slots: &mut [Self; K]) {
-        let mut squares = const { [Columns::<F, N>::before_clearing(N); K] };
-        each!(k in 0..K => squares[k].start_with_square(&slots[k].rise.get()));
-        each!(i in 0..N => each!(k in 0..K => squares[k].clear(i)));
-        let mut x3 = const { [Lanes::<F, N>::ZERO; K] };
-        each!(k in 0..K => {
-            let minus_x2 = slots[k].x.get();
-            x3[k] = lift(squares[k].finish() + (minus_x2 + minus_x2 - slots[k].run.get()));
-        });
-        each!(k in 0..K => {
-            let minus_x2 = slots[k].x.get();
-            slots[k].x.set(x3[k]);
-            slots[k].run.set((x3[k] + minus_x2).ripple());
-        });
+    pub(super) fn sum(&self) -> [&Lanes<F, N>; 2] {
+        [&self.x, &self.y]
+    }
+}
+
+/// Fills a slot from a group's words.
+pub(super) struct Filling<'a, F, const N: usize, const W: usize> {
+    pub slot: &'a mut Slot<F, N>,
+    pub words: &'a Words<W>,
+    /// A bit for each lane whose source is subtracted.
+    pub subtracts: u8,
+    /// A multiple of p that no source's y is above.
+    pub bound: &'a Lanes<F, N>,
+    /// The least of all y's lowest limbs so far.
+    pub lowest_y: &'a mut Vector,
+    /// Of the run, and of the rise.
+    pub ripples: [Ripple; 2],
+}
+
+impl<F: Modulus<N>, const N: usize, const W: usize> Pieces for Filling<'_, F, N, W> {
+    #[inline(always)]
+    fn piece(&mut self, i: usize) {
+        let Filling { slot, words: [[x1, y1], [x2, y2]], ripples: [run, rise], .. } = self;
+        let minus_x2 = read(&const { &Lanes::<F, N>::constant(times(F::P, 4)) }.0[i]) - limb(x2, i);
+        write(&mut slot.x.0[i], minus_x2);
+        write(&mut slot.run.0[i], run.next(i, limb(x1, i) + minus_x2));
+
+        let [y1, y2] = [limb(y1, i), limb(y2, i)];
+        if i == 0 {
+            write(self.lowest_y, read(self.lowest_y).min(y1).min(y2));
+        }
+        let minus_y2 = y2.blend(!self.subtracts, read(&self.bound.0[i]) - y2);
+        write(&mut slot.y.0[i], minus_y2);
+        write(&mut slot.rise.0[i], rise.next(i, y1 + minus_y2));
+    }
+}
+
+/// Writes s² + 2 (4p - x2), loose.
+pub(super) struct Squaring<'a, F, const N: usize> {
+    slot: &'a Slot<F, N>,
+    square: &'a mut Lanes<F, N>,
+    columns: Columns<F, N>,
+}
+
+impl<'a, F: Modulus<N>, const N: usize> Squaring<'a, F, N> {
+    #[inline(always)]
+    pub(super) fn new(slot: &'a Slot<F, N>, square: &'a mut Lanes<F, N>) -> Self {
+        Squaring { slot, square, columns: const { Columns::before_clearing(N) } }
+    }
+}
+
+impl<F: Modulus<N>, const N: usize> Pieces for Squaring<'_, F, N> {
+    #[inline(always)]
+    fn piece(&mut self, i: usize) {
+        if i == 0 {
+            each!(j in 0..N => self.columns.start_column(N + j, read(&self.slot.x.0[j])));
+            self.columns.start_with_square(&self.slot.rise.get());
+        }
+        clear(&mut self.columns, i);
+        if i + 1 == N {
+            self.square.set(self.columns.finish());
+        }
+    }
+}
+
+/// x3 = s² - (x1 - x2) - 2 x2, which is from -3.7 to 6 before it is lifted.
+pub(super) struct FindingX<'a, F, const N: usize> {
+    slot: &'a mut Slot<F, N>,
+    square: &'a Lanes<F, N>,
+    choice: Vector,
+    run: Ripple,
+}
+
+impl<'a, F: Modulus<N>, const N: usize> FindingX<'a, F, N> {
+    /// `square` is what [`Squaring`] wrote.
+    #[inline(always)]
+    pub(super) fn new(slot: &'a mut Slot<F, N>, square: &'a Lanes<F, N>) -> Self {
+        FindingX { slot, square, choice: Vector::ZERO, run: Ripple::NEW }
     }
 
-    /// x3, loose.
     #[inline(always)]
-    pub(super) fn x(&self) -> Lanes<F, N> {
-        self.x.get()
+    fn unlifted(&self, i: usize) -> Vector {
+        read(&self.square.0[i]) - (read(&self.slot.run.0[i]) & constant!(LIMB_MASK))
     }
+}
 
-    /// y3, loose, and less than 2 above -y2.
+impl<F: Modulus<N>, const N: usize> Pieces for FindingX<'_, F, N> {
     #[inline(always)]
-    pub(super) fn find_y<const K: usize>(slots: &[Self; K]) -> [Lanes<F, N>; K] {
-        let mut products = const { [Columns::<F, N>::before_clearing(N); K] };
-        let (mut minus_slopes, mut y3) = const { ([Lanes::<F, N>::ZERO; K], [Lanes::<F, N>::ZERO; K]) };
-        each!(k in 0..K => {
-            minus_slopes[k] = slots[k].rise.get();
-            products[k].start_column(N, read(&slots[k].minus_y.0[0]));
-        });
-        each!(i in 0..N => {
-            each!(k in 0..K => {
-                // Each limb of -y2 is read just before its column is reached, which spares registers.
-                if i + 1 < N {
-                    products[k].start_column(N + i + 1, read(&slots[k].minus_y.0[i + 1]));
-                }
-                products[k].add_row(i, read(&slots[k].run.0[i]), &minus_slopes[k]);
-            });
-            each!(k in 0..K => products[k].clear(i));
-        });
-        each!(k in 0..K => y3[k] = products[k].finish());
-        y3
+    fn piece(&mut self, i: usize) {
+        if i == 0 {
+            self.choice = lift_choice::<F, N>(self.unlifted(N - 1));
+        }
+        let x3 = self.unlifted(i) + lift_limb::<F, N>(self.choice, i);
+        write(&mut self.slot.run.0[i], self.run.next(i, x3 + read(&self.slot.x.0[i])));
+        write(&mut self.slot.x.0[i], x3);
+    }
+}
+
+/// y3 = -s (x3 - x2) - y2, which is less than 2 above -y2.
+pub(super) struct FindingY<'a, F, const N: usize> {
+    slot: &'a mut Slot<F, N>,
+    /// Then y3 is below 3p, and needs no lift.
+    has_bases: bool,
+    minus_slope: Lanes<F, N>,
+    columns: Columns<F, N>,
+}
+
+impl<'a, F: Modulus<N>, const N: usize> FindingY<'a, F, N> {
+    #[inline(always)]
+    pub(super) fn new(slot: &'a mut Slot<F, N>, has_bases: bool) -> Self {
+        FindingY { slot, has_bases, minus_slope: Lanes::ZERO, columns: const { Columns::before_clearing(N) } }
+    }
+}
+
+impl<F: Modulus<N>, const N: usize> Pieces for FindingY<'_, F, N> {
+    #[inline(always)]
+    fn piece(&mut self, i: usize) {
+        if i == 0 {
+            self.minus_slope = self.slot.rise.get();
+            self.columns.start_column(N, read(&self.slot.y.0[0]));
+        }
+        // Each limb of -y2 is read just before its column is reached, which spares registers.
+        if i + 1 < N {
+            self.columns.start_column(N + i + 1, read(&self.slot.y.0[i + 1]));
+        }
+        self.columns.add_row(i, read(&self.slot.run.0[i]), &self.minus_slope);
+        clear(&mut self.columns, i);
+        if i + 1 == N {
+            let y3 = self.columns.finish();
+            self.slot.y.set(if self.has_bases { y3 } else { lift(y3) });
+        }
+    }
+}
+
+/// Clears a column, here and now.
+#[inline(always)]
+fn clear<F: Modulus<N>, const N: usize>(columns: &mut Columns<F, N>, at: usize) {
+    columns.clear(at);
+    each!(j in 0..N => pin(columns.column_mut(at + 1 + j)));
+}
+
+/// [`Lanes::ripple`], a limb at a time.
+pub(super) struct Ripple(Vector);
+
+impl Ripple {
+    pub(super) const NEW: Self = Ripple(Vector::ZERO);
+
+    /// Limb `i`, with the carry from the one below.
+    #[inline(always)]
+    pub(super) fn next(&mut self, i: usize, limb: Vector) -> Vector {
+        self.0 = if i == 0 { limb } else { limb + self.0.shift_right_signed(LIMB_BITS) };
+        self.0
     }
 }
