@@ -37,6 +37,19 @@ The first four are in [a patch](attempts/rollup-probes.patch) on `279268b5`. The
 | Three packers and three readers, killed and paused at random for a minute | No error, and no two batches had one start |
 | 49 odd files of operations, each also on the standard input | Each is packed or named |
 
+## The last seven cheats
+*2027-01-10.* Seven rules had only a cheat that broke other rules too, or none. Five now have their own, at every size, and two are implied by other rows.
+
+| Rule | Its cheat |
+|---|---|
+| A last time is in range | Two entries get the times `x` and `−2^bits·x`, so their word and the challenge stay as they were. The products' difference is quadratic in `x`, and a root mints |
+| The law's divisor is not 0 | The first cheat jumped by 0/0 on digits that were not 0, which the step's own row refuses too. On a zero digit that row holds. A jump on each side of a digit negates it |
+| `R8` is not the identity | Its eighth has order 8, and so has a table. The signer tries amounts until that point leaves the sum |
+| The key is not the identity | A thief spends a deposit to an account with no key, with the table of `B8`. Only the division by the key's `x` refuses it |
+| `r` hashes each word | Each of the head's four words is untied and chosen, which redraws `r` and breaks only that copy. This mints nothing: the factors that a prover could then choose are hashes or short numbers, so a forgery would take a long search |
+| At most one kind | **Implied.** With two, `real` is not 1, so the record must be 0. But it is a sum of numbers in range, and each kind adds at least 2^124. The test tries all 26 such sets |
+| A table's `p1` and `g(0)` are not 0 | **Implied.** A table that fits with `p1 = 0` has one `g` for two digits, and the test shows that no point does. Any other is the only one that fits, and its `g(0)` is never 0 |
+
 ## The bug
 Of 591 damaged copies of a small state, **`check` passed 39 that `pack` then could not save to.** The damage was in the file's length, or in redb's own pages: the map of free pages, and the lists of freed ones.
 `pack` sealed its batch each time. Then 23 saves failed for good, 14 left a file that no longer opened, and 2 reported success and had overwritten live tiles.

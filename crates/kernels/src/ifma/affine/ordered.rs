@@ -1,7 +1,8 @@
 //! Loads and stores that the compiler must leave where they are.
 //!
 //! It keeps arithmetic in the order of the source, but moves plain memory accesses, and drags along what feeds them.
-//! It also sinks arithmetic towards its use, unless that is [pinned](pin), and parks constants in registers, runs short of those, and spills. Volatile accesses stay put.
+//! It also parks constants in registers, runs short of those, and spills. Volatile accesses stay put. Where other work
+//! comes between a product's rows, it sinks those rows below that work, unless their sums are [pinned](pin).
 //!
 //! For the same reason arrays in this module start as `const { [x; N] }`. A plain `[x; N]` is a loop to the compiler,
 //! which sinks the arithmetic before a loop to below it.
