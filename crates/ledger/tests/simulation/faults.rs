@@ -1,12 +1,14 @@
 //! The faults of the fault model. Only the group whose turn it is forgets.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::sleep;
+use tutti_ledger::Position;
 use tutti_store::{BODIES, Memory};
 
 use crate::clients::{self, User};
@@ -58,11 +60,15 @@ pub struct Faults {
     pub versions: RefCell<Vec<Vec<Objects>>>,
     /// Whether the archive has had damage in a slot whose entry may be nowhere else. The ledger may halt at that.
     pub has_damaged_last_copy: Cell<bool>,
+    /// The slots that the archive has lost singly, before any mirror had them. The ledger may halt at such a hole, if an entry
+    /// above it is left.
+    pub lost_last_copies: RefCell<BTreeSet<Position>>,
 }
 
 impl Faults {
     pub fn new(cluster: &Rc<Cluster>) -> Faults {
-        Faults { cluster: cluster.clone(), versions: RefCell::default(), has_damaged_last_copy: Cell::new(false) }
+        let (versions, has_damaged_last_copy, lost_last_copies) = Default::default();
+        Faults { cluster: cluster.clone(), versions, has_damaged_last_copy, lost_last_copies }
     }
 
     pub fn keep_version(&self) {
@@ -248,6 +254,7 @@ impl Faults {
         let (cluster, dice) = (&self.cluster, self.cluster.dice());
         let store = &cluster.stores()[index];
         let mut objects = store.snapshot();
+        let is_told = |position| cluster.referee.head().is_some_and(|head| position <= head.mark.position);
         if fault == Fault::GoBack {
             cluster.trace(format_args!("  store {index} goes back to version {version:?}"));
             objects = version.map(|version| self.versions.borrow()[version][index].clone()).unwrap_or_default();
@@ -260,10 +267,11 @@ impl Faults {
             let object = objects.remove(&name).expect("the name was listed");
             if fault == Fault::DamageObjects {
                 objects.insert(name, self.damaged(object));
+            } else if index == 0 && cluster.stores()[1..].iter().all(|disk| !disk.snapshot().contains_key(&name)) {
+                self.lost_last_copies.borrow_mut().extend(stored::position_of_slot(&name).filter(|&it| !is_told(it)));
             }
         }
         let is_damaged_slot = |(name, object): (&String, &Bytes)| {
-            let is_told = |position| cluster.referee.head().is_some_and(|head| position <= head.mark.position);
             stored::position_of_slot(name).is_some_and(|it| !is_told(it) && stored::entry_in_slot(object).is_none())
         };
         if index == 0 && objects.iter().any(is_damaged_slot) {

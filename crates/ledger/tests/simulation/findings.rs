@@ -7,13 +7,15 @@ use tutti_ledger::Position;
 use tutti_records::{Cancel, Request};
 
 use crate::network::{Call, Fate, Place, UNREADABLE};
-use crate::operator::{Command, until_whole};
+use crate::operator::{Command, put_packs_back, until_whole};
 use crate::runner::play;
 use crate::stage::{PACK_ENTRIES, QUEUE, Stage, moment, rest, store_of};
 use crate::stored::{self, LABEL, LOG, Objects, PACKS};
 
-pub const SEEDS: [u64; 18] =
-    [4, 29, 30, 102, 112, 137, 167, 477, 529, 4595, 10594, 21968, 22403, 31173, 105793, 315787, 410436, 507208];
+pub const SEEDS: [u64; 20] = [
+    4, 29, 30, 102, 112, 137, 167, 477, 529, 4595, 10594, 21968, 22403, 31173, 105793, 315787, 410436, 507208, 718965,
+    729791,
+];
 
 impl Stage {
     /// Ends the leader's era with a proof that no pack will hold, and has several packs of the next era follow.
@@ -226,6 +228,57 @@ fn a_hole_in_the_archive_halts_nothing_while_the_only_mirror_is_silent() {
         stage.doom(&successor, Fate::Fails, |call| call.to == Place::Disk(0));
         sleep(Duration::from_secs(3)).await;
         assert_eq!(successor.ledger.health().halt, None);
+        stage.finish().await;
+    });
+}
+
+/// Mirrors that had confirmed those entries, and then lost them, would leave the same copies.
+#[test]
+fn a_hole_beneath_unconfirmed_terms_halts_the_ledger_and_a_restore_then_loses_nothing() {
+    play(async || {
+        let (stage, leader) = Stage::new(1, 1).await;
+        let kept = stage.referee.head().unwrap();
+        stage.crash_in_step_1(&leader).await;
+        for _ in 0..2 {
+            stage.start_all().await;
+            let bidder = stage.coordinator(0).unwrap();
+            stage.doom(&bidder, Fate::CrashesAfter, Call::fills_slot);
+            stage.begin(&bidder, async |user| user.bid().await.is_ok()).await.await.unwrap();
+        }
+        let [hole, above] =
+            [1, 2].map(|later| Position { slot: kept.mark.position.slot + later, ..kept.mark.position });
+        stage.change_archive(|objects| {
+            [hole, above].into_iter().for_each(|it| _ = objects.remove(&stored::slot_name(it)).unwrap())
+        });
+        stage.start_all().await;
+        let halt = stage.coordinator(0).unwrap().ledger.health().halt.unwrap();
+        assert!(halt.contains(&format!("no copy has a sound entry {hole}.")), "{halt}");
+        stage.restore(&stage.versions()).await;
+        assert!(stage.referee.head().unwrap().follows(&kept));
+        stage.finish().await;
+    });
+}
+
+#[test]
+fn a_pack_that_a_restore_found_nowhere_spreads_once_its_file_is_put_back() {
+    play(async || {
+        let (stage, leader) = Stage::new(3, 3).await;
+        stage.fill_packs(&leader).await;
+        stage.fill_packs(&leader).await;
+        until_whole(&stage).await;
+        let mut versions = stage.versions();
+        let oldest = stored::pack_name(Position::default(), "entries");
+        let destroyed = Objects::from_iter(versions.iter_mut().map(|objects| objects.remove_entry(&oldest).unwrap()));
+        stage.restore(&versions).await;
+        stage.start_all().await;
+        stage.lead(0).await;
+        sleep(Duration::from_secs(3)).await;
+        let warnings = stage.coordinator(0).unwrap().ledger.health().warnings;
+        assert!(
+            warnings.iter().any(|it| it.contains("no copy that answers has the entries 0/0 to 0/3")),
+            "{warnings:?}"
+        );
+        put_packs_back(&stage, destroyed);
         stage.finish().await;
     });
 }

@@ -15,7 +15,7 @@ use tutti_store::{Memory, Store};
 use crate::clients::{self, User};
 use crate::cluster::Cluster;
 use crate::referee::{QUEUES, Told};
-use crate::stored::{self, LABEL, LOG};
+use crate::stored::{self, LABEL, LOG, Objects};
 use crate::whole;
 
 /// How long a cluster may take to be well, once nothing fails. A call may hang for a minute before it is given up.
@@ -155,6 +155,18 @@ pub async fn refill_archive(cluster: &Rc<Cluster>) -> Result<(), String> {
             .map_err(|error| format!("--new-archive: {error}"))?;
     }
     Ok(())
+}
+
+/// A restore goes on past a pack of which only the index is left. The cure is to put a backup's file into the archive.
+pub fn put_packs_back(cluster: &Cluster, destroyed: Objects) {
+    let mut objects = cluster.archive.snapshot();
+    for (name, entries) in destroyed {
+        let indexed = objects.get(&name.replace(".entries", ".index")).and_then(|it| stored::hashes_in_index(it));
+        if indexed.is_some() && indexed == stored::hashes_in_pack(&entries) {
+            objects.entry(name).or_insert(entries);
+        }
+    }
+    cluster.archive.replace(objects);
 }
 
 /// Why the cluster does not serve: a leader must save a batch, and each coordinator that counts must then answer fresh.

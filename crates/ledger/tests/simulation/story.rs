@@ -109,14 +109,15 @@ impl Story {
         }
     }
 
-    /// A halt tells the operator that entries are lost. One group can cause only this one: a slot of the open era is taken, and is
-    /// sound nowhere. Returns whether there is that halt.
+    /// A halt tells the operator that entries are lost. One group can cause one only by destroying an entry that no mirror has yet,
+    /// and leaving a trace of that entry. Returns whether there is such a halt.
     fn check_halts(&self) -> bool {
         let halts =
             Vec::from_iter(self.cluster.running().iter().filter_map(|coordinator| coordinator.ledger.health().halt));
         for halt in &halts {
             let is_allowed = self.faults.has_damaged_last_copy.get() && halt.contains("is damaged in every copy");
-            assert!(is_allowed, "NEEDLESS HALT: {halt}");
+            let names = |slot| halt.contains(&format!("no copy has a sound entry {slot}."));
+            assert!(is_allowed || self.faults.lost_last_copies.borrow().iter().any(names), "NEEDLESS HALT: {halt}");
         }
         !halts.is_empty()
     }
@@ -195,7 +196,12 @@ impl Story {
         }
         self.faults.strike(Fault::Ambush, Turn::Nobody);
         sleep(dice.millis(1..=300)).await;
+        let mut destroyed = cluster.archive.snapshot();
         let (from, least) = self.lose();
+        let left = Vec::from_iter(cluster.stores().iter().chain(&from).map(|store| store.snapshot()));
+        let is_left =
+            |name: &str| left.iter().any(|it| it.get(name).and_then(|it| stored::hashes_in_pack(it)).is_some());
+        destroyed.retain(|name, _| name.ends_with(".entries") && !is_left(name));
 
         // The first restore meets faults, and coordinators may bid once it has labelled the archive.
         let (before, last_ids) = (stored::restore_in_label(&cluster.archive.snapshot()), cluster.referee.last_ids());
@@ -233,6 +239,7 @@ impl Story {
         let is_kept =
             restored.follows(&least) || restored.parent.as_ref().is_some_and(|it| it.restored() > least.restored());
         assert!(is_kept, "LOST: the restore at {} gave up {}, which a copy held", restored.mark, least.mark);
+        operator::put_packs_back(cluster, destroyed);
         cluster.bodies_kept_from.set(restored.state.epoch());
         cluster.referee.set_lost(false);
         cluster.is_fenced.set(false);
