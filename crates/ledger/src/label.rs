@@ -45,7 +45,8 @@ impl Labelled {
 }
 
 pub const NO_LABEL: &str = "it holds no ledger. If it is not mounted, mount it. For a new cluster or an upgrade, run `tutti \
-                            ledger init`. If the archive is lost for good, run `tutti ledger init --new-archive`";
+                            ledger init`. If the archive is lost for good, run `tutti ledger init --new-archive`, or `tutti \
+                            ledger restore` if most mirrors are lost too";
 
 impl Label {
     pub(crate) fn object(self) -> Bytes {

@@ -127,7 +127,10 @@ impl Report {
         });
         let mut report =
             Report { log: status.view.as_ref().map(Log::of), copies: copies.collect(), members, problems: vec![] };
-        let of_copies = report.copies.iter().filter_map(|it| Some(format!("{}: {}", it.name, it.problem.as_ref()?)));
+        // An archive that cannot be used is also why no coordinator could take over.
+        let of_copies = report.copies.iter().filter(|it| it.problem != status.problem);
+        let of_copies =
+            Vec::from_iter(of_copies.filter_map(|it| Some(format!("{}: {}", it.name, it.problem.as_ref()?))));
         let of_members = report.members.iter().flat_map(tutti_members::Status::problems);
         report.problems = status.problem.into_iter().chain(of_old_ledger).chain(of_copies).chain(of_members).collect();
         Ok(report)
