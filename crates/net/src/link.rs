@@ -10,7 +10,7 @@ use tokio::io::{ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::{TlsConnector, TlsStream};
-use tutti_protocol::{Hello, PROTOCOL_VERSION, common_version};
+use tutti_protocol::{Hello, PROTOCOL_VERSION};
 
 use crate::credentials::{self, COORDINATOR_NAME, Certificate, Identity};
 use crate::socket::Socket;
@@ -32,8 +32,6 @@ pub struct Link {
     pub receiver: Receiver<ReadHalf<Stream>>,
     /// What the peer has written to its socket.
     pub received: ByteCount,
-    /// The newest protocol version that both ends know. No message from a later one may be sent.
-    pub version: u32,
     /// The certificate that the peer has shown.
     pub peer: Certificate,
 }
@@ -44,7 +42,7 @@ impl Link {
         let peer = Certificate::parse(peer_certificate(&stream)).map_err(std::io::Error::other)?;
         let (reader, writer) = tokio::io::split(stream);
         let receiver = Receiver::new(reader, frame_bytes_max);
-        Ok(Link { sender: Sender::new(writer), receiver, received, version: PROTOCOL_VERSION, peer })
+        Ok(Link { sender: Sender::new(writer), receiver, received, peer })
     }
 }
 
@@ -54,8 +52,7 @@ pub async fn dial(connector: &Connector, address: &str, hello: &Hello, frame_byt
     link.sender.queue(&PROTOCOL_VERSION)?;
     link.sender.send(hello).await?;
     let answer: Result<u32, String> = in_time(HANDSHAKE_TIME_MAX, link.receiver.receive()).await?;
-    let offered = answer.map_err(Error::Refused)?;
-    link.version = common_version(offered).ok_or_else(|| Error::Refused(too_far_apart(PROTOCOL_VERSION, offered)))?;
+    answer.and_then(|theirs| check_versions(PROTOCOL_VERSION, theirs)).map_err(Error::Refused)?;
     Ok(link)
 }
 
@@ -101,11 +98,14 @@ fn tls_connector(mut config: ClientConfig, protocol: Option<&[u8]>) -> TlsConnec
     Arc::new(config).into()
 }
 
-pub(crate) fn too_far_apart(worker: u32, coordinator: u32) -> String {
-    format!(
-        "the worker speaks protocol version {worker} and the coordinator {coordinator}, which are too far apart; \
-         install the same release of tutti on both, or neighbouring ones (see docs/operating/upgrading.md)"
-    )
+pub(crate) fn check_versions(worker: u32, coordinator: u32) -> Result<(), String> {
+    if worker == coordinator {
+        return Ok(());
+    }
+    Err(format!(
+        "the worker speaks protocol version {worker} and the coordinator {coordinator}; install the same release of tutti on \
+         both (see docs/operating/upgrading.md)"
+    ))
 }
 
 pub(crate) fn is_coordinator(stream: &Stream) -> bool {

@@ -6,7 +6,7 @@ use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tutti_net::credentials::{self, Identity, rotation, workers};
 use tutti_net::{Acceptor, Admissions, Caller, Connector, Error, Receiver, Sender, dial};
-use tutti_protocol::{Down, Hello, Inventory, PROTOCOL_VERSION, PROTOCOL_VERSION_MIN, Report, Up};
+use tutti_protocol::{Down, Hello, Inventory, PROTOCOL_VERSION, Report, Up};
 
 #[derive(Clone, Copy)]
 enum Role {
@@ -259,7 +259,7 @@ async fn a_name_cannot_forge_a_line_of_the_log() {
     assert!(matches!(dial(&cluster.connector(Role::Worker), &address, &forger, 1024).await, Err(Error::Refused(_))));
 }
 
-/// What a coordinator answers to a worker whose newest version is `version`.
+/// What a coordinator answers to a worker whose version is `version`.
 async fn answer_to(version: u32) -> Result<u32, String> {
     let cluster = Cluster::new();
     let (address, _caller) = cluster.accept_one(Role::Coordinator);
@@ -271,14 +271,11 @@ async fn answer_to(version: u32) -> Result<u32, String> {
 }
 
 #[tokio::test]
-async fn a_worker_gets_the_newest_version_that_both_know() {
-    assert_eq!(answer_to(PROTOCOL_VERSION_MIN).await, Ok(PROTOCOL_VERSION_MIN));
-    assert_eq!(answer_to(PROTOCOL_VERSION + 1).await, Ok(PROTOCOL_VERSION));
-}
-
-#[tokio::test]
-async fn a_worker_that_is_too_old_is_told_what_to_do() {
-    assert!(answer_to(PROTOCOL_VERSION_MIN - 1).await.unwrap_err().contains("install the same release"));
+async fn a_worker_of_another_version_is_told_what_to_do() {
+    assert_eq!(answer_to(PROTOCOL_VERSION).await, Ok(PROTOCOL_VERSION));
+    for other in [PROTOCOL_VERSION - 1, PROTOCOL_VERSION + 1] {
+        assert!(answer_to(other).await.unwrap_err().contains("install the same release"));
+    }
 }
 
 #[tokio::test]

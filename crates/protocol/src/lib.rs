@@ -45,7 +45,7 @@ pub use crate::message::*;
 pub use crate::seed::Seed;
 pub use crate::task::{Reuse, Task, TaskId, TaskSet, TaskTable};
 pub use crate::verdict::{Challenges, EarlyReply, SliceReplies, Verdict};
-pub use crate::version::{PROTOCOL_VERSION, PROTOCOL_VERSION_MIN, RELEASE, common_version};
+pub use crate::version::{PROTOCOL_VERSION, RELEASE};
 
 /// A slice's index in its circuit.
 pub type SliceId = u32;

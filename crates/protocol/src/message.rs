@@ -14,10 +14,7 @@ use crate::{
 /// The part of a worker's memory that is for its links and their buffers.
 pub const WORKER_PROCESS_MIB: usize = 5;
 
-/// A worker's first message to any coordinator. The worker's newest protocol version goes before it, in its own frame.
-///
-/// It is sent before a version is agreed, so it changes only in a release that speaks no earlier version. What a worker
-/// has to say besides goes in an [`Up`].
+/// A worker's first message to any coordinator. The worker's protocol version goes before it, in its own frame.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Hello {
     /// The worker's name, unique in its cluster.

@@ -12,7 +12,6 @@
 //! ```
 
 mod damage;
-mod overwrite;
 mod pause;
 mod ports;
 mod seaweed;
@@ -20,7 +19,6 @@ mod seaweed;
 pub mod store;
 
 pub use damage::{Damage, damage, damaged};
-pub use overwrite::overwrite_beside;
 pub use pause::pause;
 pub use ports::{free_port, is_taken};
 pub use seaweed::Seaweed;

@@ -10,13 +10,13 @@ use rustls::ServerConfig;
 use time::OffsetDateTime;
 use tokio::net::TcpStream;
 use tokio_rustls::LazyConfigAcceptor;
-use tutti_protocol::{Hello, PROTOCOL_VERSION, common_version};
+use tutti_protocol::{Hello, PROTOCOL_VERSION};
 
 use crate::Error;
 use crate::admissions::{Admission, Admissions, name_of};
 use crate::credentials::{self, Identity, JoinAuthority, workers};
 use crate::join::{ALPN_JOIN, ALPN_JOINED, GREETING_BYTES_MAX, JoinAnswer, JoinRequest, Refusal};
-use crate::link::{HANDSHAKE_TIME_MAX, Link, Stream, in_time, is_coordinator, too_far_apart};
+use crate::link::{HANDSHAKE_TIME_MAX, Link, Stream, check_versions, in_time, is_coordinator};
 use crate::socket::Socket;
 use crate::{Receiver, Sender};
 
@@ -93,7 +93,7 @@ impl Acceptor {
         };
         let mut link = Link::new(stream, GREETING_BYTES_MAX)?;
         let verdict = in_time(HANDSHAKE_TIME_MAX, self.hear_hello(&mut link, has_joined)).await?;
-        link.sender.send(&verdict.as_ref().map(|_| link.version)).await?;
+        link.sender.send(&verdict.as_ref().map(|_| PROTOCOL_VERSION)).await?;
         let (hello, admission) = verdict.map_err(Error::Refused)?;
         link.receiver.allow(UP_FRAME_BYTES_MAX);
         Ok(Caller::Worker(hello, Box::new(link), admission))
@@ -134,9 +134,9 @@ impl Acceptor {
     }
 
     async fn hear_hello(&self, link: &mut Link, has_joined: bool) -> Result<Result<(Hello, Admission), String>, Error> {
-        let offered: u32 = link.receiver.receive().await?;
-        let Some(version) = common_version(offered) else { return Ok(Err(too_far_apart(offered, PROTOCOL_VERSION))) };
-        link.version = version;
+        if let Err(why) = check_versions(link.receiver.receive().await?, PROTOCOL_VERSION) {
+            return Ok(Err(why));
+        }
         let hello = Hello { is_transient: has_joined, ..link.receiver.receive().await? };
         let certified = link.peer.worker.as_deref().unwrap_or_default();
         let zone = Some(&hello.zone).filter(|zone| !zone.is_empty());
