@@ -63,6 +63,7 @@ async fn main() {
 impl Bench {
     fn start(&self, number: usize) -> Member {
         let mut command = Command::new(std::env::current_exe().unwrap());
+        command.env("MALLOC_ARENA_MAX", "1"); // `tutti ledger` gives all its threads one heap too.
         Member(command.arg(&self.folder).args(["member", &number.to_string()]).args(&self.addresses).spawn().unwrap())
     }
 
