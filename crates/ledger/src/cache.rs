@@ -10,26 +10,26 @@
 //! | The first two bytes of an idempotency key's hash | More bytes of each hash, with its entry's position |
 //! | A pack's first position | The pack's last entry, which vouches for the pack's index |
 
-use std::collections::{BTreeMap, HashMap};
 use std::error::Error as AnyError;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use parking_lot::Mutex;
 use redb::backends::InMemoryBackend;
 use redb::{Builder, Database, Durability, ReadableDatabase, ReadableTable, Table, TableDefinition};
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tutti_records::{Digest, Subject, digest};
 
 use crate::chain::Chain;
 use crate::entry::Mark;
 use crate::error::{Error, Result};
+use crate::indexes::Indexes;
 use crate::label::Label;
 use crate::layout::Position;
 use crate::object::{decode, encode};
-use crate::pack::Index;
+use crate::pack::{Index, SubjectRef};
 use crate::sources::Sources;
 use crate::waiting::Signal;
 
@@ -44,7 +44,6 @@ const CHECKSUM_BYTES: usize = 8;
 const MEMORY_BYTES: usize = 32 << 20;
 /// A transaction takes no more indexes once it has this much to add. Each rewrites nearly every row of idempotency keys.
 const ADDED_BYTES_MAX: usize = 32 << 20;
-const INDEXES_AT_ONCE: u64 = 64;
 
 #[derive(Serialize, Deserialize)]
 struct Row {
@@ -60,8 +59,9 @@ type Item<'a> = (&'a [u8], Position);
 /// What one transaction adds to the rows.
 #[derive(Default)]
 struct Additions {
-    rows: HashMap<Key, (Option<Mark>, Vec<u8>)>,
+    rows: FxHashMap<Key, (Option<Mark>, Vec<u8>)>,
     bytes: usize,
+    queues: QueueHashes,
 }
 
 pub struct Cache {
@@ -86,8 +86,8 @@ impl Cache {
 
     /// The latest packed entry that has each subject.
     pub async fn look_up(&self, subjects: &[Subject], sources: &Sources) -> Result<Vec<Option<Mark>>> {
-        let (mut queues, pack_entries) = (QueueHashes::new(), sources.pack_entries);
-        let keys = Vec::from_iter(subjects.iter().map(|subject| key_of(subject, &mut queues)));
+        let (mut queues, pack_entries) = (QueueHashes::default(), sources.pack_entries);
+        let keys = Vec::from_iter(subjects.iter().map(|subject| key_of(subject.into(), &encode(subject), &mut queues)));
         let places = self.with_database(move |database| {
             let rows = database.begin_read()?.open_table(ROWS)?;
             if row_at_or_before(&rows, &FIRST)?.1.mark.is_none() {
@@ -127,27 +127,24 @@ impl Cache {
             self.covered.set(None);
             self.with_database(clear).await?;
         }
-        // The walk goes down from the base, since only then do the hashes show that each index is the chain's own.
-        let is_new = |mark: &Mark| last.is_none_or(|last| mark.position > last.position);
-        let (mut next, mut read) = (Some(base).filter(is_new), Vec::new());
-        while next.is_some() {
+        let mut indexes = Indexes::new(sources, Some(base), last.map_or(Position::default(), |it| it.position.plus(1)));
+        while !indexes.has_ended() {
             let mut additions = Additions::default();
-            while let Some(mark) = next.filter(|_| additions.bytes < ADDED_BYTES_MAX) {
-                if read.is_empty() {
-                    read = read_ahead(sources, mark.position, last.map(|last| last.position)).await;
-                }
-                let index = match read.pop().flatten().filter(|index| index.last() == Some(mark)) {
-                    Some(index) => index,
-                    None => sources.index_ending_in(mark).await?,
-                };
-                next = index.parent.filter(is_new);
-                additions.take(&index, mark);
+            while additions.bytes < ADDED_BYTES_MAX
+                && let Some((index, last)) = indexes.next().await?
+            {
+                additions.take(&index, last)?;
             }
-            let covers = next.is_none().then_some(base);
+            let covers = indexes.has_ended().then_some(base);
             self.with_database(move |database| add(database, additions, covers)).await?;
         }
         self.covered.set(Some((chain.label(), base.position)));
         Ok(())
+    }
+
+    /// Waits for the end of any attempt to fill the cache.
+    pub async fn until_idle(&self) {
+        drop(self.filling.lock().await);
     }
 
     /// Opens the database, or makes a new one, and returns the last entry that it covers.
@@ -206,45 +203,37 @@ pub fn being_built() -> Error {
     Error::Unavailable("this coordinator is still building its cache of ids and idempotency keys".into())
 }
 
-/// The indexes that some copy has for the pack of `last`, and for those before it in its era, oldest first. Nothing shows yet
-/// that they are the chain's.
-async fn read_ahead(sources: &Sources, last: Position, covered: Option<Position>) -> Vec<Option<Index>> {
-    let newest = last.pack(sources.pack_entries);
-    let slots = (0..INDEXES_AT_ONCE).rev().filter_map(|packs| newest.slot.checked_sub(packs * sources.pack_entries));
-    let firsts = slots.map(|slot| Position { slot, ..newest }).filter(|&first| Some(first) > covered);
-    let read = |first| async move { sources.find(|store| async move { Index::get(&*store, first).await }).await.ok() };
-    join_all(firsts.map(read)).await
-}
-
 impl Additions {
-    fn take(&mut self, index: &Index, last: Mark) {
+    fn take(&mut self, index: &Index, last: Mark) -> Result<()> {
         self.rows.entry(key_of_pack(index.first)).or_default().0 = Some(last);
-        let mut queues = QueueHashes::new();
-        for (subject, mark) in index.subjects() {
-            let (key, rest, length) = key_of(subject, &mut queues);
-            let (item, mut buffer): (Item, _) = ((&rest[..length], mark.position), [0; 64]);
+        let visited = index.visit_subjects(|subject, bytes, position| {
+            let (key, rest, length) = key_of(subject, bytes, &mut self.queues);
+            let (item, mut buffer): (Item, _) = ((&rest[..length], position), [0; 64]);
             let item = postcard::to_slice(&item, &mut buffer).expect("an item has at most 42 bytes");
             self.rows.entry(key).or_default().1.extend_from_slice(item);
             self.bytes += item.len();
-        }
+        });
+        visited.map_err(|_| Error::Unavailable(format!("the index of the pack {} cannot be decoded", index.first)))
     }
 }
 
-type QueueHashes<'a> = BTreeMap<&'a str, Digest>;
+type QueueHashes = FxHashMap<String, Digest>;
 
 /// A subject's row, and the bytes that tell the subject from the others there, with their count.
-fn key_of<'a>(subject: &'a Subject, queues: &mut QueueHashes<'a>) -> (Key, [u8; 21], usize) {
-    let mut of_id = |kind, queue: &'a str, id: u64| {
+fn key_of(subject: SubjectRef, encoded: &[u8], queues: &mut QueueHashes) -> (Key, [u8; 21], usize) {
+    let mut of_id = |kind, queue: &str, id: u64| {
+        let known = queues.get(queue).copied();
+        let hash = known.unwrap_or_else(|| *queues.entry(queue.into()).or_insert(digest(queue.as_bytes())));
         let (mut key, id) = ([kind; 24], id.to_be_bytes());
-        key[1..17].copy_from_slice(&queues.entry(queue).or_insert_with(|| digest(queue.as_bytes()))[..16]);
+        key[1..17].copy_from_slice(&hash[..16]);
         key[17..].copy_from_slice(&id[..7]);
         (key, [id[7]; 21], 1)
     };
     match subject {
-        Subject::Accepted { queue, id } => of_id(1, queue, *id),
-        Subject::Outcome { queue, id } => of_id(2, queue, *id),
-        Subject::Key { .. } => {
-            let (mut key, hash) = ([3; 24], digest(&encode(subject)));
+        SubjectRef::Accepted { queue, id } => of_id(1, queue, id),
+        SubjectRef::Outcome { queue, id } => of_id(2, queue, id),
+        SubjectRef::Key { .. } => {
+            let (mut key, hash) = ([3; 24], digest(encoded));
             key[1..3].copy_from_slice(&hash[..2]);
             (key, *hash[2..].first_chunk().expect("a hash is longer"), 21)
         }

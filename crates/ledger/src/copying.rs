@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tutti_records::{BodyRef, Digest, UploadId};
 use tutti_store::{BODIES, Fault, Store};
@@ -14,9 +15,10 @@ use crate::body::{CHUNKS_AT_ONCE, Seal};
 use crate::chain::Chain;
 use crate::entry::{Mark, Slot, Taken};
 use crate::error::{Error, Result};
+use crate::indexes::Indexes;
 use crate::label::{self, Label, replace};
 use crate::layout::{self, PACKS, Part, Position};
-use crate::object::{self, Stored, encode};
+use crate::object::{self, Stored};
 use crate::pack::{self, Index, Pack};
 use crate::sources::Sources;
 use crate::waiting::within;
@@ -24,6 +26,8 @@ use crate::waiting::within;
 /// How long one call to the copy may take.
 const CALL_MAX: Duration = Duration::from_secs(60);
 const DELETES_AT_ONCE: usize = 16;
+/// A pack has about 100 kB, and at most 32 MiB.
+const PACKS_AT_ONCE: usize = 8;
 
 /// Whether what the copy lists is taken on trust, or read.
 #[derive(Clone, Copy, PartialEq)]
@@ -250,13 +254,15 @@ impl<'a> Copying<'a> {
             check == Check::Contents || !self.has_loose(first, &loose)
         };
         let Some(oldest) = self.runs().find(|&first| is_lacking(first)) else { return Ok(Ok(())) };
-        let (mut next, mut result) = (self.chain.base_mark(), Ok(()));
-        while let Some(last) = next.filter(|last| last.position >= oldest) {
-            let index = self.sources.index_ending_in(last).await?;
-            if is_lacking(index.first) {
-                result = result.and(self.older_pack(&index, last).await?);
+        let (mut indexes, mut result) = (Indexes::new(self.sources, self.chain.base_mark(), oldest), Ok(()));
+        while !indexes.has_ended() {
+            let mut lacking = Vec::new();
+            while lacking.len() < PACKS_AT_ONCE
+                && let Some((index, last)) = indexes.next().await?
+            {
+                lacking.extend(is_lacking(index.first).then_some(async move { self.older_pack(&index, last).await }));
             }
-            next = index.parent;
+            result = try_join_all(lacking).await?.into_iter().fold(result, Result::and);
         }
         Ok(result)
     }
@@ -283,7 +289,7 @@ impl<'a> Copying<'a> {
             Ok(entries) => entries,
             // The index still leads to the earlier packs, and still shows which keys are taken.
             Err(hole) if is_pack => {
-                pack::ensure(&*self.target, &index.first.part(Part::Index), &encode(index)).await?;
+                pack::ensure(&*self.target, &index.first.part(Part::Index), &index.encode()).await?;
                 return Ok(Err(Error::Unavailable(format!(
                     "no copy that answers has the entries {} to {}",
                     index.first, hole.mark.position

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
-use tutti_records::{Digest, Subject};
+use serde::Deserialize;
+use tutti_records::{BatchId, Digest, Subject};
 use tutti_store::{Fault, Store};
 
 use crate::chain::{Chain, Tip};
@@ -14,24 +14,41 @@ use crate::layout::{Part, Position};
 use crate::object::{self, Stored, decode, encode};
 
 /// Describes a run of entries of one era. A stored index hides any loose object in its slots.
-#[derive(Serialize, Deserialize)]
 pub struct Index {
     pub first: Position,
     pub parent: Option<Mark>,
     hashes: Vec<Digest>,
-    /// Each subject, with its entry's distance from the first.
-    subjects: Vec<(u64, Subject)>,
+    /// An encoded list of each subject, after its entry's distance from the first. Only the cache decodes it.
+    subjects: Bytes,
+}
+
+/// A [`Subject`] that does not own its queue's name. Both have the same bytes.
+#[derive(Deserialize)]
+pub enum SubjectRef<'a> {
+    Accepted { queue: &'a str, id: BatchId },
+    Outcome { queue: &'a str, id: BatchId },
+    Key { _queue: &'a str, _hash: Digest },
+}
+
+impl<'a> From<&'a Subject> for SubjectRef<'a> {
+    fn from(subject: &'a Subject) -> Self {
+        match *subject {
+            Subject::Accepted { ref queue, id } => Self::Accepted { queue, id },
+            Subject::Outcome { ref queue, id } => Self::Outcome { queue, id },
+            Subject::Key { ref queue, hash } => Self::Key { _queue: queue, _hash: hash },
+        }
+    }
 }
 
 impl Index {
     pub fn of(entries: &[Arc<Entry>]) -> Index {
-        let numbered = entries.iter().zip(0..);
-        let subjects = numbered.flat_map(|(entry, offset)| entry.subjects.iter().map(move |it| (offset, it.clone())));
+        let numbered = entries.iter().zip(0u64..);
+        let subjects = numbered.flat_map(|(entry, offset)| entry.subjects.iter().map(move |it| (offset, it)));
         Index {
             first: entries[0].position(),
             parent: entries[0].parent,
             hashes: entries.iter().map(|entry| entry.mark.hash).collect(),
-            subjects: subjects.collect(),
+            subjects: encode(&Vec::from_iter(subjects)),
         }
     }
 
@@ -48,13 +65,30 @@ impl Index {
         self.mark_at(self.first.plus(self.hashes.len().checked_sub(1)? as u64))
     }
 
-    /// Each subject with its entry, oldest first.
-    pub fn subjects(&self) -> impl Iterator<Item = (&Subject, Mark)> {
-        self.subjects.iter().filter_map(|(offset, subject)| Some((subject, self.mark_at(self.first.plus(*offset))?)))
+    /// Shows each subject with its bytes and its entry's position, oldest first.
+    pub fn visit_subjects(&self, mut visit: impl FnMut(SubjectRef, &[u8], Position)) -> postcard::Result<()> {
+        let (count, mut rest) = postcard::take_from_bytes::<usize>(&self.subjects)?;
+        for _ in 0..count {
+            let (offset, bytes) = postcard::take_from_bytes(rest)?;
+            let subject;
+            (subject, rest) = postcard::take_from_bytes(bytes)?;
+            visit(subject, &bytes[..bytes.len() - rest.len()], self.first.plus(offset));
+        }
+        Ok(())
+    }
+
+    pub fn encode(&self) -> Bytes {
+        [encode(&(self.first, self.parent, &self.hashes)), self.subjects.clone()].concat().into()
+    }
+
+    fn decode(payload: Bytes) -> Option<Index> {
+        let ((first, parent, count), rest): ((_, _, usize), _) = postcard::take_from_bytes(&payload).ok()?;
+        let (hashes, subjects) = rest.split_at_checked(count.checked_mul(size_of::<Digest>())?)?;
+        Some(Index { first, parent, hashes: hashes.as_chunks().0.to_vec(), subjects: payload.slice_ref(subjects) })
     }
 
     pub async fn get(store: &dyn Store, first: Position) -> Result<Option<Index>, Fault> {
-        Ok(object::get(store, &first.part(Part::Index)).await?.readable().and_then(|opened| decode(&opened.payload)))
+        Ok(object::get(store, &first.part(Part::Index)).await?.readable().and_then(|it| Index::decode(it.payload)))
     }
 }
 
@@ -108,7 +142,7 @@ impl Pack {
             let payload = match part {
                 Part::Entries => Some(encode_entries(&self.entries)),
                 Part::State => self.tip.as_ref().map(|tip| tip.encode()),
-                Part::Index => Some(encode(&Index::of(&self.entries))),
+                Part::Index => Some(Index::of(&self.entries).encode()),
             };
             if let Some(payload) = payload {
                 ensure(store, &self.first().part(part), &payload).await?;

@@ -140,6 +140,7 @@ impl Tender {
             // Whatever a start or a takeover has to read goes first.
             self.node.log.until(|_| true).await;
             sleep(periods.probe).await;
+            self.node.log.reader.cache.until_idle().await;
             self.has_fallen_behind.set(false);
             let chain = self.node.log.until(|_| true).await;
             let result = self.copy_older(&chain).await;
