@@ -208,6 +208,17 @@ tests:
         eval_time: 18m
         exp_samples: [{ labels: '{alertname="TuttiLedgerFilling"}', value: 1 }]
 
+  - name: a backup that is stuck, down and restarted by turns is noticed, and is not taken for a coordinator
+    interval: 1m
+    input_series:
+      - { series: 'up{job="ledger-backup", instance="a"}', values: "1x19 0x3 1x10" }
+      - { series: 'tutti_backup_age_seconds{job="ledger-backup", instance="a"}', values: "1x15 61+60x3 stale _x3 Inf+0x10" }
+    promql_expr_test:
+      - { expr: "count(ALERTS)", eval_time: 15m, exp_samples: [] }
+      - expr: count by (alertname) (count_over_time(ALERTS{alertstate="firing"}[1h]))
+        eval_time: 28m
+        exp_samples: [{ labels: '{alertname="TuttiBackupBehind"}', value: 1 }]
+
   - name: certificates are noticed 90 days before they expire
     interval: 1m
     input_series:

@@ -182,6 +182,14 @@ groups:
           summary: A disk of the ledger's is {{ $value | humanizePercentage }} full, and full disks refuse batches. Give it room.
           runbook_url: docs/operating/runbook.md#tuttiledgerfilling
 
+      - alert: TuttiBackupBehind
+        expr: up{job=~"ledger-backup.*"} unless on (job, instance) tutti_backup_age_seconds < 60
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The backup {{ $labels.instance }} is down, or does not keep up with the ledger. Its log says why.
+          runbook_url: docs/operating/runbook.md#tuttibackupbehind
+
       - alert: TuttiLeaderUnsteady
         expr: sum by (job) (increase(tutti_terms_total[30m])) > 5
         labels: { severity: ticket }

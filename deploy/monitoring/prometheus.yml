@@ -4,7 +4,7 @@ global:
 
 rule_files: [alerts.yml]
 
-# Only the coordinators are scraped: the leader speaks for the workers.
+# No worker is scraped: the leader speaks for them.
 scrape_configs:
   - job_name: tutti
     static_configs:
@@ -14,6 +14,11 @@ scrape_configs:
     tls_config: { ca_file: /etc/prometheus/tutti-api-ca.pem }
     # With any queue other than `default`, a token made with `--role read --all-queues`:
     # authorization: { credentials_file: /etc/prometheus/tutti.token }
+
+  # The service tutti-backup. Keep this name, which the alerts look for. Take the job out if you run no such service.
+  - job_name: ledger-backup
+    static_configs:
+      - targets: ["coordinator-0:7703"]
 
   # If you run settlers. Keep this name: the alerts take a job whose name starts with `tutti` for coordinators.
   # - job_name: settler

@@ -250,9 +250,13 @@ def init_looks_for_an_earlier_ledger():
 def the_backup_follows():
     assert "proofs-backup" not in [it["metadata"]["name"] for it in render(MEMBERS)]
     in_s3 = container("backup", f"{MEMBERS},backup.url=s3://backup/a,archive.secret=buckets")
-    assert in_s3["args"] == ["ledger", "backup", "--follow", "--out=s3://backup/a"]
+    assert in_s3["args"] == ["ledger", "backup", "--follow", "--out=s3://backup/a", "--metrics=0.0.0.0:7703"]
     assert in_s3["envFrom"] == [{"secretRef": {"name": "buckets"}}]
     assert "--out=/mnt/tutti-backup" in container("backup", "backup.claim=backup")["args"]
+    monitors = [it for it in render("backup.claim=backup,monitoring.podMonitor=true") if it["kind"] == "PodMonitor"]
+    (scrape,) = monitors[1]["spec"]["podMetricsEndpoints"]
+    assert in_s3["ports"] == [{"name": scrape["port"], "containerPort": 7703}]
+    assert scrape["relabelings"][0]["replacement"].startswith("ledger-backup/")
     for component in ["backup", "coordinator"]:
         mounts = container(component, "backup.claim=backup")["volumeMounts"]
         assert {"/mnt/tutti-archive", "/mnt/tutti-backup"} <= {mount["mountPath"] for mount in mounts}

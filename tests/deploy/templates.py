@@ -73,7 +73,8 @@ def members_take_the_archives_place():
     settings = tomllib.loads(render("tutti.toml", "coordinator-1", tutti_archive="members", tutti_backup="s3://a/b"))
     members = [f"coordinator-{k}:7702" for k in range(3)]
     assert "archive" not in settings and settings["coordinator"]["ledger"] == settings["ledger"]["members"] == members
-    assert settings["ledger"]["member"] == 1 and settings["ledger"]["backup"] == {"out": "s3://a/b"}, settings
+    assert settings["ledger"]["member"] == 1, settings
+    assert settings["ledger"]["backup"] == {"out": "s3://a/b", "metrics": "0.0.0.0:7703"}, settings
 
 
 def every_role_has_the_same_list_of_coordinators():

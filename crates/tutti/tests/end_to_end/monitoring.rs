@@ -63,8 +63,9 @@ async fn every_metric_that_is_watched_is_served() {
     let served = metric_names(&metrics);
     serde_json::from_str::<serde_json::Value>(&deployed("monitoring/grafana.json")).unwrap();
     for file in ["monitoring/alerts.yml", "monitoring/grafana.json"] {
-        // The settler's own tests look for its metrics.
-        for name in metric_names(&deployed(file)).into_iter().filter(|name| !name.starts_with("tutti_settler_")) {
+        // The settler's and the backup's own tests look for their metrics.
+        let is_others = |name: &str| name.starts_with("tutti_settler_") || name == "tutti_backup_age_seconds";
+        for name in metric_names(&deployed(file)).into_iter().filter(|name| !is_others(name)) {
             assert!(served.contains(name) || served.contains(name.trim_end_matches("_total")), "{file}: {name}");
         }
     }

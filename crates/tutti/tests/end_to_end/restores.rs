@@ -95,8 +95,15 @@ async fn a_restored_ledger_keeps_its_proofs_and_uses_no_id_twice_and_a_late_back
 #[tokio::test]
 async fn a_backup_that_follows_outlasts_members_and_mirrors() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3 --members 3")).await;
-    let mut follower = Running(cluster.ledger("backup --out backup --follow").stdout(Stdio::null()).spawn().unwrap());
+    let metrics = format!("127.0.0.1:{}", tutti_testing::free_port());
+    let mut follow = cluster.ledger(&format!("backup --out backup --follow --metrics {metrics}"));
+    let mut follower = Running(follow.stdout(Stdio::null()).spawn().unwrap());
+    let age = async || {
+        let page = reqwest::get(format!("http://{metrics}/metrics")).await.ok()?.text().await.ok()?;
+        page.lines().find_map(|line| line.strip_prefix("tutti_backup_age_seconds ")?.parse::<f64>().ok())
+    };
     cluster.prove(1).await;
+    eventually("the backup has an age", async || age().await.is_some_and(f64::is_finite)).await;
     cluster.end(&cluster.leader().await, Signal::KILL).await;
     let second = cluster.prove(2).await;
     eventually("the backup has the proof", async || has(&cluster, "backup", 2, 0)).await;
@@ -111,6 +118,14 @@ async fn a_backup_that_follows_outlasts_members_and_mirrors() {
     for name in cluster.names("coordinator") {
         eventually("it answers", async || cluster.status_code(&name, "/healthz").await.is_some()).await;
     }
+    follower = Running(follow.spawn().unwrap());
+    eventually("a backup that cannot follow says so", async || age().await == Some(f64::INFINITY)).await;
+    drop(follower);
+    eventually("the status names the cure", async || {
+        let said = String::from_utf8(cluster.ledger("status").output().unwrap().stderr).unwrap();
+        said.contains("`tutti ledger restore`")
+    })
+    .await;
     succeeds(&mut cluster.ledger("restore --from backup --last-id 5 --yes"));
     assert_eq!((cluster.proof(2).await, cluster.prove(3).await.batch_id), (second, 6));
 }

@@ -21,7 +21,9 @@ spec:
       serviceAccountName: {{ include "tutti.account" (list . "coordinator" .Values.coordinators) }}
       containers:
         - {{- include "tutti.container" (list . $values) | nindent 10 }}
-          args: [ledger, backup, --follow, {{ printf "--out=%s" ($place.url | default "/mnt/tutti-backup") | quote }}]
+          args: [ledger, backup, --follow, {{ printf "--out=%s" ($place.url | default "/mnt/tutti-backup") | quote }}, "--metrics=0.0.0.0:7703"]
+          ports:
+            - { name: metrics, containerPort: 7703 }
           env:
             {{- include "tutti.env" . | nindent 12 }}
             {{- include "tutti.copies" . | nindent 12 }}

@@ -7,7 +7,7 @@
 {{- $job := printf "tutti/%s/%s" .Release.Namespace .Release.Name -}}
 {{- if $values.podMonitor }}
 ---
-# Only the coordinators are scraped: the leader speaks for the workers and the ledger.
+# The leader speaks for the workers and the ledger.
 apiVersion: monitoring.coreos.com/v1
 kind: PodMonitor
 metadata: {{ toJson $metadata }}
@@ -27,6 +27,19 @@ spec:
       authorization: { credentials: { name: {{ . | quote }}, key: token } }
       {{- end }}
       relabelings: [{ action: replace, targetLabel: job, replacement: {{ $job | quote }} }]
+{{- if or (.Values.backup).url (.Values.backup).claim }}
+---
+apiVersion: monitoring.coreos.com/v1
+kind: PodMonitor
+metadata: {{ merge (include "tutti.metadata" (list . "backup") | fromYaml) (dict "labels" ($values.labels | default dict)) | toJson }}
+spec:
+  selector:
+    matchLabels: {{- include "tutti.selector" (list . "backup") | nindent 6 }}
+  podMetricsEndpoints:
+    - port: metrics
+      interval: 10s
+      relabelings: [{ action: replace, targetLabel: job, replacement: {{ printf "ledger-backup/%s/%s" .Release.Namespace .Release.Name | quote }} }]
+{{- end }}
 {{- end }}
 {{- if $values.alerts }}
 ---

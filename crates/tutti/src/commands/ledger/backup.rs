@@ -1,9 +1,11 @@
 //! `tutti ledger backup`.
 
+use std::net::SocketAddr;
 use std::path::Path;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use tokio::sync::watch;
 use tutti_ledger::{Error, View, admin};
 
 use super::report::of_queue;
@@ -23,13 +25,18 @@ pub struct Options {
     // copy outside the members' machines. There is no gain to measure: journal/one-log/README.md.
     #[arg(long)]
     follow: bool,
+    /// While following, tell Prometheus at /metrics there how old the backup is
+    // Lets an alert watch the backup. Off, since it opens a port. Turn it on in the service. There is no gain to measure:
+    // journal/one-log/deployment.md.
+    #[arg(long, value_name = "IP:PORT")]
+    metrics: Option<SocketAddr>,
     #[command(flatten)]
     site: Site,
 }
 
 impl Options {
     pub async fn run(self) -> Result<()> {
-        let Options { out, follow, site } = self;
+        let Options { out, follow, metrics, site } = self;
         ensure!(
             out != "-" && Path::new(&out).metadata().ok().is_none_or(|found| found.is_dir()),
             "a backup is a folder or a bucket, and `{out}` is neither; give another --out"
@@ -47,8 +54,14 @@ impl Options {
             print_extent(&out, &admin::backup(&copies, store).await?);
             return Ok(());
         }
-        let mut last = None;
+        let (mut last, caught_up) = (None, watch::Sender::new(None));
+        if let Some(address) = metrics {
+            serve_age(address, caught_up.subscribe())?;
+        }
         let told = |result: Result<&View, &Error>| {
+            if result.is_ok() {
+                caught_up.send_replace(Some(Instant::now()));
+            }
             let now = Some(result.map(|view| view.state().last_ids()).map_err(Error::clone));
             match result {
                 _ if now == last => {}
@@ -63,6 +76,22 @@ impl Options {
         }
         Ok(())
     }
+}
+
+fn serve_age(address: SocketAddr, caught_up: watch::Receiver<Option<Instant>>) -> Result<()> {
+    let listener = tutti_net::listen(address).with_context(|| format!("cannot listen on {address}, for --metrics"))?;
+    tracing::info!("serving http://{}/metrics", listener.local_addr()?);
+    let page = async move || {
+        // A backup that keeps restarting must not seem young.
+        let age = caught_up.borrow().map_or("+Inf".into(), |at| at.elapsed().as_secs_f64().to_string());
+        format!(
+            "# HELP tutti_backup_age_seconds The time since this process last brought the backup up to date\n\
+             # TYPE tutti_backup_age_seconds gauge\n\
+             tutti_backup_age_seconds {age}\n"
+        )
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().route("/metrics", axum::routing::get(page))).into_future());
+    Ok(())
 }
 
 fn print_extent(out: &str, view: &View) {
