@@ -257,10 +257,8 @@ impl User<'_> {
             assert!(is_right, "WRONG OUTCOMES: {view:?} gives {outcome:?} for {id} of {queue}");
         }
         let key = [key];
-        assert!(
-            earlier == told.earlier(&key) || earlier == later.earlier(&key),
-            "WRONG KEY: {view:?} gives {earlier:?}"
-        );
+        let mut since = later.chain().take_while(|it| it.mark.position >= told.mark.position);
+        assert!(since.any(|it| earlier == it.earlier(&key)), "WRONG KEY: {view:?} gives {earlier:?}");
         Ok(())
     }
 }
