@@ -50,7 +50,7 @@ The first two builds were working copies. Every run went past 512 entries. The j
 | 9 | Stuck | Mirrors that were emptied under their processes still lacked their old packs two minutes later | Not seen again on `fd39b4b3`. It is a race, so that shows little |
 | 10 | Bad advice | After a mistaken `init`, the only advice was to empty the last copy, and `init --new-archive` exited with 0 | Fixed, `fd39b4b3` |
 | 11 | Stuck | With one member of three dead, a stall of 2.5 s in a second stops the cluster until the first returns | **Open,** in the known issues |
-| 12 | A secret stays | A killed write leaves a part of a body for five minutes | **Open,** in the known issues |
+| 12 | A secret stays | A killed write leaves a part of a body for five minutes | Such a part now goes after 10 s |
 | 13 | Misleading | Beside busy clients, three restores of four were refused for all of 30 s | The docs now say to stop the clients |
 | 14 | Misleading | `ledger status` succeeded while no copy had a waiting body | Fixed, `fd39b4b3` |
 | 15 | Misleading | Of two backups to one place, the slower was told to restore, in 1 of 12 tries | Not seen in 13 tries on `fd39b4b3` |
@@ -96,6 +96,8 @@ These old faults had neither a test nor a mechanism that is gone:
 | `a_flood_of_chunks_or_of_batches_gets_only_its_turn` | The chunks (promise 78) |
 | `a_batch_fails_once_its_body_has_been_absent_for_ten_minutes` | The cancel. A unit test counts the minutes |
 | `two_backups_at_once_leave_a_whole_file` | All, when finding 15 was made |
+
+Each of those has a test again, in the ledger's `uploads.rs` and `backups.rs`, and in the coordinator's `lost_bodies.rs`.
 
 These got weaker, and their rows did not say how:
 

@@ -29,6 +29,17 @@ The chart cannot run that, since a hook would need `kubectl` and the right to de
 deleting those claims restarts no pod. The new members' claims have another name. That leaves the earlier disks untouched, and frees the number of members. `site.yml` refuses a machine that has the earlier
 program, or earlier data and no mirror.
 
+## Watching the backup
+
+| Option | Verdict |
+|---|---|
+| The backup leaves a note on each mirror, and the coordinators warn of an old one | It needs no port and no setting. But it is one more stored thing, which someone must delete when the backup is retired, and a backup that never worked leaves none |
+| The coordinators read the backup's end | They need not be able to reach it |
+| **`backup --follow --metrics`, and an alert on `up` and on the backup's age** | Chosen, as for the settler. The age is infinite until the first round has ended, so a loop of restarts does not look young. A pod that is never scheduled has no `up`, and so no alert |
+
+A cluster with three members was restored from a backup that had followed into SeaweedFS 4.18, after every member and mirror was emptied, and all 20 proofs came back.
+`ledger status --from` found each proof there within 1.1 s, but for one that took 14 s. That one was not traced, and the machine's load was about 100.
+
 ## What has run
 
 All eight stories of the chart pass on Kubernetes 1.34, with six workers in `rollout`, and with the upgrades from `7d0ced82`. Only the test had to change: it knew a worker by its pod's name, which is now only the label.
@@ -38,4 +49,3 @@ The test's Debian packages were packed by hand, from the same files as `cargo xt
 ## Not solved
 
 - Kubernetes ignores zones when it shrinks the fleet. A cure needs a scaler that may annotate pods.
-- No alert watches the pod or the service that follows with a backup, since it serves no metrics.

@@ -26,7 +26,7 @@ The referee replays each entry of which anybody has heard, and so knows the righ
 - One chain between two restores. Across restores, one batch and one outcome for each id, and no proof of a cancelled batch.
 - Each fresh view has all that anybody had heard before the request. Each reply is what `decide` gives at some moment between the request and the reply.
 - Some copy has every waiting body, at each step. A term's changes add up to the batches that wait.
-- No repair unless the archive has had a fault or an operator has asked. No halt, but for a slot that is damaged in its only copy.
+- No repair unless the archive has had a fault or an operator has asked. No halt, but for a slot that is destroyed in its only copy.
 - Within 150 s of the last fault, a batch is saved, every coordinator answers fresh, every copy is whole, and condemned bodies are gone. The operator's only moves are
   `init --new-archive` for an archive with no usable label, and `restore` after a loss or that one halt.
 - A restore keeps at least what its backup or the archive attests, and each lost id gets the proof that a late backup has.
@@ -91,10 +91,17 @@ wanted the slots freed of a pack that a restore had left not yet due. It passes 
 Two later runs, from 400,000 and from 500,000, were stopped before their ends, and each had passed at least 10,400 seeds. They found [three bugs](checks.md#the-second-check), all in commands.
 So the rest of the 200,000 is worth running. The second had `ledger mend` among its faults. After the fixes, the 2,000 from 600,000 passed.
 
-Seeds alone are a weak net for narrow races. The first 100 catch 16 of the 35 mutants, and none of those that drop a check of the boundary. So the scripts carry that proof.
+A run from 700,000 met two documented limits that the referee did not know. Neither lost anything, and each now has a script that ends with the operator's cure.
 
-One gap is known, by reading. A copy that has a pack's index is not given the slots that the pack covers, even if the pack is not yet due. Until it is due, nothing mends that
-copy's `.entries`.
+| Seeds | What happened | The referee now |
+|---|---|---|
+| 718965, 758348, 790226, 790747 | Both groups went back, and the one disk that still had an old pack had it damaged. The restore went on past that pack, so no copy could become whole | Puts that file back, as the manual says, but only if no store had it sound at the loss |
+| 729791 | Repairs built on an entry that no mirror had yet. The archive then lost that entry and the `Gap`s that repeated it, and the ledger [halted at the hole](README.md#where-it-halts-though-another-mode-might-go-on) | Allows a halt that names a slot which the archive lost singly, before any mirror had it. The restore must still keep all that anybody had heard of |
+
+Seed 781259 was the referee's too. A read stalled for seconds, and found a later batch's key in the cache, but not that batch's outcome, which came later still. The answer was true
+while the read lasted, but the referee knew only the read's two ends. It now takes any entry between them, as it already did for outcomes.
+
+Seeds alone are a weak net for narrow races. The first 100 catch 16 of the 35 mutants, and none of those that drop a check of the boundary. So the scripts carry that proof.
 
 ## Options that lost
 

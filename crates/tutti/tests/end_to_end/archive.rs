@@ -94,7 +94,9 @@ async fn a_lost_archive_is_filled_from_running_mirrors_only_when_the_operator_as
         }
         assert_eq!(cluster.status_code("coordinator-0", "/v1/batches/4").await, Some(503));
         fails_saying(&mut cluster.ledger("init"), "--new-archive");
-        fails_saying(&mut cluster.ledger("status"), "archive");
+        let status = cluster.ledger("status").output().unwrap();
+        let said = String::from_utf8(status.stderr).unwrap();
+        assert!(!status.status.success() && said.matches("the archive cannot be used").count() == 1, "{said}");
         succeeds(&mut cluster.ledger("init --new-archive"));
 
         // The new archive alone has everything.
