@@ -1,7 +1,7 @@
 # What the one log costs
 
 2027-01-10. **Saves, reads of outcomes and takeovers are quicker than with the replaced ledger, and an aged ledger starts in half a second.** Three things are
-worse than hoped: a fresh check on a bucket takes two round trips where it took one, a cache takes a minute to build, and the source misses its aim by 45%.
+worse than hoped: a fresh check on a bucket takes two round trips where it took one, a cache takes up to half a minute to build, and the source misses its aim by 59%.
 
 [The figures](../../bench/results/figures.md#the-ledger) have every turn, and the method. They are of the ledger as it first ran whole, before the last
 fixes to its copying and its commands. Nothing was tuned for them.
@@ -75,23 +75,56 @@ These runs are of a lone coordinator with an empty disk, and with the archive in
 | The same, with no allocation for each subject, and each queue's name hashed once | 3 | 82; 172 | 80; 88 s | 52; 52 s | 472 MiB | 156 MiB | 5.2; 10 ms |
 
 The last row changes two things at once. The guess was 12 s, and it was wrong: redb is now under 2% of the profile, but the rest is flat. A quarter is the allocator, since each decoded subject owns its queue's name, and a tenth is
-hashing small inputs. One task does all of the build, so the next step is to decode the indexes on several threads.
+hashing small inputs.
+
+### A quicker build
+
+A coordinator cannot serve before it has its cache. Every upload has an idempotency key, and a key that seemed absent would get a second id. So the build itself had to get quicker.
+
+- **An index keeps its subjects as bytes.** Only the cache decodes them, and it borrows each queue's name and hashes each key's bytes in place. The stored bytes and the cache's file are unchanged.
+- **The mirror's old packs wait until an attempt to fill the cache has ended.** Their copying decoded every index a second time, beside the build.
+- **Those packs are then copied eight at a time,** by the same walk as the cache's, which reads 64 indexes ahead.
+
+These runs are of the library alone, with one heap and the archive in memory, from `Ledger::open` to a won term and the oldest outcome. The two builds took turns, at a load of 120 to 170.
+The first two changes were timed only together.
+
+| Five million batches | To the term | CPU time | Peak memory |
+|---|---|---|---|
+| Before | 54, 64 and 65 s | 58, 53 and 47 s | 124 MiB |
+| After | 30, 34 and 30 s | 19, 18 and 17 s | 119 MiB |
+
+Hashing the keys is now 13% of the profile, finding their rows 10%, and the allocator 15%. One task still does all that. Threads would each fill all 65,536 rows of keys, so merging their work would cost about what it saves.
+The next step is to divide the rows among threads by their first byte, and to write one transaction while the next is gathered. That was not built, since only the loss of every coordinator's disk makes a client wait for it.
 
 ## The size
 
-**The aim of 11,000 lines is missed: there are 15,997.** That is 56% of the replaced `ledger` and `guard`, and etcd has gone too. These are the files under each crate's `src/`.
+**The aim of 11,000 lines is missed: there are 17,442, of which 13,554 are code.** That is 61% of the replaced `ledger` and `guard`, and etcd has gone too. These are the files under each crate's `src/`.
 
-| Crate | Aim | All lines | Without blanks and comments |
-|---|---|---|---|
-| `records` | 1,700 | 2,103 | 1,470 |
-| `store` | 900 | 1,062 | 788 |
-| `ledger` | 4,300 | 7,810 | 6,323 |
-| `members` | 2,100 | 2,610 | 2,056 |
-| `import` | 1,800 | 2,412 | 1,912 |
-| All five | 11,000 | 15,997 | 12,549 |
-| The replaced `ledger` and `guard` | | 28,647 | 22,187 |
+| Crate | Aim | All lines | Inline tests | Blank | Comments | Code |
+|---|---|---|---|---|---|---|
+| `records` | 1,700 | 2,331 | 28 | 233 | 451 | 1,619 |
+| `store` | 900 | 1,101 | 0 | 137 | 146 | 818 |
+| `ledger` | 4,300 | 8,947 | 88 | 894 | 848 | 7,117 |
+| `members` | 2,100 | 2,644 | 0 | 299 | 263 | 2,082 |
+| `import` | 1,800 | 2,419 | 0 | 253 | 248 | 1,918 |
+| All five | 11,000 | 17,442 | 116 | 1,816 | 1,956 | 13,554 |
+| The replaced `ledger` and `guard` | | 28,647 | | | | 22,187 |
 
-Most of the excess is in `ledger`. Even without blanks and comments, the five crates are over the aim.
+Counted as code, the other four crates together keep their aims, and all of the excess is in `ledger`:
+
+| Part of `ledger` | Code | In the model? |
+|---|---|---|
+| Appends, mirrors, surveys, takeovers, repairs, fresh reads, the writer and views | 2,436 | The rules are, in 870 lines. Retries, limits on time and the words of each refusal are not |
+| The operator's commands: `init`, `status`, `mend`, `backup`, `restore`, `fork`, `mirrors` | 1,266 | Only the restore and the change of mirrors |
+| Heartbeats, elections, slow leaders, health, and the tasks that follow the log | 1,160 | No |
+| Packs, the cache, and reading from whichever copy is sound | 629 | Only the freeing of slots |
+| Copying, scrubbing and sweeping | 587 | In part |
+| Objects, names, labels, options and errors | 497 | No |
+| Bodies and uploads | 381 | In part |
+| Proofs that return after a restore | 161 | Yes |
+
+A search for public items, fields and variants that no other source names found none in these crates, and the compiler finds the private ones. All that serves earlier builds there reads their stored data, or halts beside a cluster of theirs that still writes.
+So a smaller count would take a feature away.
 
 ## Not measured
 

@@ -116,10 +116,35 @@ worst, in milliseconds. The columns are three runs, on successive versions.
 The targets were gaps under a second, and a median create under 10 ms beside those bodies. Both hold, but not for the creates that fall within
 an upload on the crowded machine. All three members then write 1.2 GB to the one disk.
 
-**Memory is not quite level.** Over an hour of those bodies, under a load of 70 to 170, the members had 54 to 63 MiB resident after two minutes, 54 to 83 after thirty, and
-76 to 101 at the end, with 104 at most. So they still gained 4 to 22 MiB in the second half, by a cause that was not traced. A create took 2.1 ms at the median, and 2 s at worst.
-An earlier run under `nice` ended after nine minutes, when no member led for 2 s. A pack's bytes take no memory, but its names do: from 2,000 to 20,000 packs, which is five million entries, a
-member grew from 21 to 50 MiB with one heap (`MALLOC_ARENA_MAX=1`), and from 27 to 100 MiB with an arena for each of four threads.
+## Memory
+
+**Under bodies, a member's live heap is level at about 6 MiB. With packs it still grows.**
+
+Over an hour of those bodies, under a load of 70 to 170, the benchmark's members grew from 54 to 63 MiB resident to 76 to 101. A create took 2.1 ms at the median, and 2 s at worst.
+An earlier run under `nice` ended after nine minutes, when no member led for 2 s.
+
+The growth was the allocator's. glibc gives each thread an arena, which stays as large as it has ever been, and chunks of 1 MiB pass through each in turn. `tutti ledger` gives all its threads one heap, but the benchmark
+did not, and now does. Two runs side by side, with their files in memory, read `mallinfo2` every 20 s. Each cell has the three members' medians over five minutes, in MiB:
+
+| | Minutes 0 to 5 | 15 to 20 | 25 to 30 | Most |
+|---|---|---|---|---|
+| Live, with an arena for each thread | 4.7, 4.7, 4.6 | 5.6, 5.6, 5.4 | 5.8, 5.8, 5.8 | |
+| Resident | 61, 59, 58 | 74, 66, 72 | 77, 59, 72 | 80 |
+| Live, with one heap | 4.4, 4.5, 4.5 | 5.6, 5.7, 6.2 | 5.8, 5.8, 6.3 | |
+| Resident | 25, 48, 36 | 25, 48, 46 | 47, 51, 46 | 57 |
+
+So one heap grows in steps, to what the largest burst of chunks has needed. These runs were shorter than the hour that was aimed for.
+
+A pack's bytes take no memory, but its two names do. From 2,000 to 20,000 packs, which is five million entries, a member grew from 21 to 50 MiB with one heap. By the sizes of the types, each name takes about 860 bytes:
+64 for its text, 190 in each of the live catalogue, Raft's snapshot and the next snapshot while that is built, 80 in the list of files, and 140 in the snapshot's buffer.
+
+| Option | Verdict |
+|---|---|
+| Share the three catalogues, in a persistent map or in full pages | It would save 40 to 65%, by the same arithmetic, and the memory would still grow. Not built |
+| Keep old names in pages on disk | Level. But only the catalogue may say that a name is absent, so a page that is damaged on every member would stop creates, and a start check and a snapshot would need a second way to travel. Not built |
+| Merge old packs in the ledger | Level enough, but it changes a modelled rule, and every copy's layout |
+
+So [the growth](../../docs/known-issues.md#limits-that-can-be-exceeded) stays, at about 65 MB a year for a busy queue.
 
 ## Limits
 

@@ -95,7 +95,7 @@ A run from 700,000 met two documented limits that the referee did not know. Neit
 
 | Seeds | What happened | The referee now |
 |---|---|---|
-| 718965, 758348, 790226, 790747 | Both groups went back, and the one disk that still had an old pack had it damaged. The restore went on past that pack, so no copy could become whole | Puts that file back, as the manual says, but only if no store had it sound at the loss |
+| 718965, 758348, 790226, 790747, 796105, 813175 | Both groups went back, and the one disk that still had an old pack had it damaged. The restore went on past that pack, so no copy could become whole | Puts that file back, as the manual says, but only if no store had it sound at the loss |
 | 729791 | Repairs built on an entry that no mirror had yet. The archive then lost that entry and the `Gap`s that repeated it, and the ledger [halted at the hole](README.md#where-it-halts-though-another-mode-might-go-on) | Allows a halt that names a slot which the archive lost singly, before any mirror had it. The restore must still keep all that anybody had heard of |
 
 Seed 781259 was the referee's too. A read stalled for seconds, and found a later batch's key in the cache, but not that batch's outcome, which came later still. The answer was true
