@@ -93,6 +93,8 @@ The first two changes were timed only together.
 | Before | 54, 64 and 65 s | 58, 53 and 47 s | 124 MiB |
 | After | 30, 34 and 30 s | 19, 18 and 17 s | 119 MiB |
 
+With one million batches, and the mirror on the shared disk, the mirror was whole after 46, 47 and 127 s, at a load of 190 to 310. Before, no run had ended after 200 s.
+
 Hashing the keys is now 13% of the profile, finding their rows 10%, and the allocator 15%. One task still does all that. Threads would each fill all 65,536 rows of keys, so merging their work would cost about what it saves.
 The next step is to divide the rows among threads by their first byte, and to write one transaction while the next is gathered. That was not built, since only the loss of every coordinator's disk makes a client wait for it.
 

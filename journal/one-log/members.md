@@ -63,7 +63,7 @@ the journal and undo unsynced names, old, empty and damaged disks, full and hung
 lost, repeated, or held across restarts. Every answer must fit the committed entries at some moment of its call, and a running member must
 have every blob. After the storm all members must agree, and keep no other files. `MEMBERS_SEEDS=FIRST..END` plays other seeds.
 
-After the last of those fixes, seeds 200,000 to 249,999 ran once, with five members in each fifth thousand. CI plays 900 others.
+After the last of those fixes, seeds 200,000 to 249,999 ran once, with five members in each fifth thousand. CI plays 900 others. After the ledger's second check, 10,000 new seeds from 1,000,000 on passed with three members, and 10,000 with five.
 
 | Members; spoilt disks at once | Seeds | Answers checked | Kills | Spoilt disks | Failures |
 |---|---|---|---|---|---|
@@ -133,7 +133,7 @@ did not, and now does. Two runs side by side, with their files in memory, read `
 | Live, with one heap | 4.4, 4.5, 4.5 | 5.6, 5.7, 6.2 | 5.8, 5.8, 6.3 | |
 | Resident | 25, 48, 36 | 25, 48, 46 | 47, 51, 46 | 57 |
 
-So one heap grows in steps, to what the largest burst of chunks has needed. These runs were shorter than the hour that was aimed for.
+So one heap moves in steps, with the bursts of chunks. Neither run lasted the hour that was aimed for: both ended after 35 minutes, when no member led for 2 s. The machine's load was about 300 then, and no other cause was looked for.
 
 A pack's bytes take no memory, but its two names do. From 2,000 to 20,000 packs, which is five million entries, a member grew from 21 to 50 MiB with one heap. By the sizes of the types, each name takes about 860 bytes:
 64 for its text, 190 in each of the live catalogue, Raft's snapshot and the next snapshot while that is built, 80 in the list of files, and 140 in the snapshot's buffer.
