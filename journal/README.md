@@ -155,6 +155,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 - [Where the time goes](where-the-time-goes.md) on 72 machines with `rollup`: the cores are busy, and the long tail is a tenth of the wait.
 - [Sixteen rollups on separate machines](slot-run.md), with a proof due in every slot.
 - [A model's attempt to forge against `rollup`, and to lose its state](rollup-checks.md). It found no forgery, and one bug in the state's file.
+- [A model's attempt to take or freeze the bridge's ether](bridge-checks.md). The contract held, and a stranger had three ways to make an honest sequencer miss its deadline.
 - [Earlier checks of the promises](promise-checks.md). Cases that were aimed at one weakness found more bugs than runs with random faults did.
 - [Checks of resuming, and of the quick takeover](takeover-checks.md). Faults at the seal broke nothing, and narrow links showed two bugs.
 

@@ -1,0 +1,70 @@
+# An attempt to take or freeze the bridge's ether
+
+*2027-01-10.* A model that wrote none of the bridge read it, and then attacked it as a user, as a thief with the operator's key, and as the governor.
+**This is a model's review of about an hour, and no audit. It found no way to take ether from the contract, and no flaw in `Rollup.sol`.**
+It found three ways for a stranger to make an honest operator miss the seven days, and six other faults. All lay in the programs around the contract.
+
+Eight of the nine came from reading the code behind a promise. The random faults found nothing, and one fault showed itself in a run that had no faults at all.
+The lesson is that a deadline on the chain makes every limit on the way to the chain a matter of safety: the node's rate, the cadence, and the settler's pace.
+
+## What was found
+
+| Fault | How it showed | The fix, and its check |
+|---|---|---|
+| The sequencer read up to 1,024 requests, and kept none if one call failed | Behind a node that allows 100 calls a second, it took none of 400 exits in 60 s | It keeps what it has read, and tries again. It then took 256 in 40 s, as fast as the cluster proved them |
+| It made blocks however far the settler was behind, and requests waited behind them | With keys of four slots, one address paying itself 0 gwei made 222 blocks while 38 were settled. At that pace the contract freezes after a day and a half, for 0.1 ether of fees | `--unsettled-max`. The same run stays 64 blocks ahead |
+| A block with its 512 requests stayed open until its cadence | By reading. At a cadence of 600 s, a freeze takes 516,000 requests, or 14 ether at 1 gwei a gas | The block closes at once. Only the sequencer's own test checks this, with a stand-in for the cluster |
+| After a rewind it passed over a request that was in the chain but not final, and dropped what depended on it | A deep reorg changed one user's deposit, and another user lost two acknowledged payments | It waits for that request. Both payments were settled |
+| It exited if one look at the chain showed an unknown state | While anvil made a block, it gave one batch's root with another's payments hash, though both calls named a block's hash | Two looks must agree |
+| The wallet searched for a block by bisecting from block 0 | On a node that has dropped old blocks (EIP-4444), `sign-up`, `balance`, `fetch` and `escape` failed | All four now work there |
+| The manual promised an escape from a recent state file, but no command could continue from one | `rebuild` replayed the archive from its first batch | `fetch --after`. An early state and the later batches gave the last root |
+| After a failed payment, the wallet told its user to check the balance before going on | By reading. That balance is the sequencer's word, so a liar could hide the payment and have it made twice | W4FIX |
+| The settler's page gave 0.23 ether for a waiting transaction | By reading. 512 requests raise that to 0.74 | W3FIX |
+
+## What was read
+
+The contracts, the slot's and the collectors' rows, the group's equation, the packer, `rebuild`, the sequencer and the wallet, and most of the settler. Each of these attacks was worked out on the code, and failed.
+
+| Attack | What stops it |
+|---|---|
+| Settle the new root plus `r`, so that no path ever matches | The verifier refuses a public input that is not reduced |
+| Hide a record in the bridge list behind leading zeros, or choose a key after the point | No record is 0, and the point hashes the new root |
+| Settle what the circuit takes and `rebuild` does not | `rebuild` applies only the circuit's rules. It forgives a credit's range, which it checks last |
+| Spend the treasury's balance, since its key is 0 | The identity has no table, so it is no key |
+| Escape with a neighbour's word, an inner node or an index with no owner | The index chooses the word, the path's length is fixed, and the index is below `accountCount` |
+| Get a deposit both refunded and credited | `head` cannot move once the contract is frozen |
+| Outrun an exit with a new verifier | The oldest request's age freezes the contract, and nothing older can be put in front. A bar restarts the notice |
+| Deploy two contracts with one domain, for 2^48 hashes, and replay a signature | The wallet's key depends on the whole address and the chain |
+| Hide a batch from `fetch`, by settling through a contract, twice in a transaction, or under a used id | It goes by `Settled` events and their places, and the root checks the result |
+
+## What was run
+
+Each run had real proofs, on anvil with Osaka's rules, with keys of 4 or 16 slots. The drivers are in [a patch](attempts/bridge-probes.patch).
+In the runs with faults, four users recorded every answer. The record was then compared with the blocks' files, with a state that `fetch` and `rebuild` made from the chain alone, and with the contract's debts and ether.
+
+| Promise | Trial | Verdict |
+|---|---|---|
+| Nothing acknowledged is lost, and each operation is in the block that was named | RUNS | held |
+| The same, after a reorg past finality | One deposit changed, and another was no longer final | broken, then held |
+| A bad operation spoils no batch | 49 signatures with secrets and `R8` such as ±1, 8 and the key itself; keys and `R8` with torsion; each field past its range; requests by post; 16 bad bodies | held: all that was taken was settled |
+| Every request can be served | Keys off the curve and of small order, and exits and a deposit by the treasury | held |
+| An honest operator serves each request in time | The floods above | broken, then held |
+| A request is taken once it is final, or a day old | Finality stalled | held |
+| The routes have limits | One address got 555 of 13,512 requests in 3 s, and 100 of 150 connections. Silent ones were closed within 12 s | held |
+| A stolen key can be replaced | A thief with a cluster of its own paid index 2^24 − 1 and the next free index, under a higher id. The governor reset the id, and the operator went on from a rebuilt state | held |
+| Everyone gets out after a freeze | After that theft, with repeated ids in the archive, all four accounts escaped and claimed | held: the contract kept just the 77 gwei of the index with no owner |
+| The settler follows the governor | The highest id and then id 0, a new operator, and a bar with its notice, all behind a router of two sizes | held: it sent nothing under the old key |
+| The sequencer's recipes work | Old blocks deleted; the folder lost, and copies of blocks joined into `returned.json`; the whole cluster restarted | held, but the new folder must be made before `rebuild` |
+| The wallet's page works as typed | From `cargo xtask rollup demo` to `fetch` | held |
+| Bad input costs nothing, and shows no secret | About twenty commands, with the key pasted into flags and URLs | held for URLs and `--key-file`. The error for a folder that cannot be made quotes its path |
+
+## What remains
+
+- **The governor can freeze the contract** by barring its only verifier, and the operator by stopping. Neither takes ether by that.
+- **Strangers can make the operator spend.** In the flood of payments, 87,600 gwei of fees cost it 24 million gas. [The manual](../docs/building/rollup-contract.md#functions) says so now.
+- After a reorg past finality, the sequencer knows a recipient by its key, which a stranger can copy.
+- `fetch` needs a node that has all of the contract's events, even with `--after`.
+- `tutti-wallet --dir /proc/x` did not return within several minutes. The cause was not looked for.
+
+**Not decided:** a loss of power, a flood against keys of 512 slots or more, whether many addresses together can fill the sequencer's 768 connections, and any real Ethereum node.
+The hash and the signatures' equation had no cryptanalysis.
