@@ -1,7 +1,7 @@
 // The installed command, against mistakes, reorgs, odd signers and a sequencer that lies.
 
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
+import { readFileSync, renameSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, it } from "node:test";
 import { type Hex, parseEther, parseGwei, toHex, zeroAddress } from "viem";
@@ -84,6 +84,22 @@ describe("the wallet", { concurrency: true }, () => {
     await alice.succeeds("tutti-wallet withdraw 0.000000001 --nonce 7 --fee 0.002");
     const { signature: _, ...signed } = sequencer.seen[3] ?? assert.fail();
     assert.deepEqual(signed, { kind: "withdrawal", from: 1, amount: "1", fee: 200_000, nonce: 7 });
+  });
+
+  it("reports what has taken effect, even if it can then save nothing", PATIENT, async (test) => {
+    const { programs, node, sequencer, alice, as } = await stage(test);
+    const [folder, aside] = [join(programs.folder, ".tutti-wallet"), join(programs.folder, "aside")];
+    const spoilFolder = () => {
+      renameSync(folder, aside);
+      writeFileSync(folder, "");
+      return undefined;
+    };
+    const mendFolder = `rm ${folder}; mv ${aside} ${folder}`;
+    node.answer = ({ method }) => (method === "eth_sendRawTransaction" ? spoilFolder() : undefined);
+    assert.equal(await as("alice").succeeds(`tutti-wallet sign-up 1; ${mendFolder}`), `1:${alice.address}`);
+    sequencer.answer = () => spoilFolder() ?? [200, { block: 1 }];
+    const output = await as("alice").succeeds("tutti-wallet withdraw 0.1 2>&1");
+    assert.match(output, /Give the next operation --nonce 1\.\nWithdrew 0.1 ether/);
   });
 
   it("finds its account on another computer, and never signs up twice", PATIENT, async (test) => {

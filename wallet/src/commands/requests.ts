@@ -32,7 +32,10 @@ export async function signUp(wallet: Wallet, amount: bigint, wait: boolean): Pro
   await folder.saveNote(keyNumber, { x });
   tell(`Signing up with ${ether(amount)}, and a fee of ${ether(fee)}.`);
   const { index } = await request(wallet, call, wait);
-  await folder.saveNote(keyNumber, { x, index });
+  // The account is open, and the earlier note is enough to find it.
+  await folder.saveNote(keyNumber, { x, index }).catch(({ code }: NodeJS.ErrnoException) => {
+    tell(`Cannot save the account's index in --dir: ${code}.`);
+  });
   console.log(wallet.recipient(index));
 }
 

@@ -5,7 +5,7 @@ import { zeroAddress } from "viem";
 import { REFUSALS } from "../abi.js";
 import { ether, type Recipient } from "../input.js";
 import { FEE_UNIT_GWEI, sign } from "../operation.js";
-import { Problem } from "../problem.js";
+import { Problem, tell } from "../problem.js";
 import { Sequencer } from "../sequencer.js";
 import type { Wallet } from "../wallet.js";
 
@@ -70,7 +70,10 @@ async function submit(wallet: Wallet, url: URL, intent: Intent, terms: Terms): P
   const block = await sequencer.submit(operation).catch((error: Error) => {
     throw new Problem(`${error.message}. The ${intent.kind} may still take effect, until another uses nonce ${nonce}`);
   });
-  await folder.saveNonce(from, nonce + 1);
+  // The operation is made, and a failure now would invite a second.
+  await folder.saveNonce(from, nonce + 1).catch(({ code }: NodeJS.ErrnoException) => {
+    tell(`Cannot save the wallet's count in --dir: ${code}. Give the next operation --nonce ${nonce + 1}.`);
+  });
   return `with a fee of ${ether(feeGwei)} and nonce ${nonce}, in the sequencer's block ${block}`;
 }
 
