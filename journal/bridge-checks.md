@@ -59,7 +59,7 @@ In the runs with faults, four users recorded every answer. The record was then c
 | The settler follows the governor | The highest id and then id 0, a new operator, and a bar with its notice, all behind a router of two sizes | held: it sent nothing under the old key |
 | The sequencer's recipes work | Old blocks deleted; the folder lost, and copies of blocks joined into `returned.json`; the whole cluster restarted | held, but the new folder must be made before `rebuild` |
 | The wallet's page works as typed | From `cargo xtask rollup demo` to `fetch` | held |
-| A wallet that is killed pays and signs up only once | Ten sign-ups and 14 payments under a timer that killed them, with a user who did as the messages said | held: one account, and just the sum that was meant |
+| A wallet that is killed pays and signs up only once | Ten sign-ups and 14 payments under a timer, with a user who did as the messages said | held, on little evidence: the timer killed only one of each |
 | Bad input costs nothing, and shows no secret | About twenty commands, with the key pasted into flags and URLs | held for URLs and `--key-file`. The error for a folder that cannot be made quotes its path |
 
 ## What remains
