@@ -35,3 +35,23 @@ A proof is verified before it is published, so no forwarded reply can make it wr
 | The busiest worker's KB for a proof | 38.8, 53.6 | 32.3, 35.7 |
 
 [The bound](tail.md#would-forwarding-the-replies-to-the-standbys-still-gain) was 1.3 s, for a zone that is cut off at once. The mean gains less, since in most seeds the slowest batch is now a later one, which two zones prove with no takeover at all.
+
+## What each step gains by itself
+
+[A patch](attempts/forwarding-steps.patch) for `e55321c7` switches the steps, and has the zone turn slow between 1 s before a seal and 5 s after it: `slots --faults zone --before-peak 0 --from 2000 --seeds 6`.
+The scheduler had changed since the table above. Differences under 0.15 s are noise.
+
+| | The largest rollup's worst wait | The others' worst | The busiest worker's KB |
+|---|---|---|---|
+| Nothing is forwarded | 9.31, 10.36 | 5.89, 7.64 | 48.5, 53.7 |
+| Saved batches inherit | 8.14, 10.07 | 4.74, 5.25 | 33.5, 43.2 |
+| **And uploads that were open** | **7.78, 9.41** | 4.67, 5.10 | 31.9, 33.7 |
+| And no worker is sent an input again, as a bound | 7.80, 9.34 | 4.66, 4.97 | 31.2, 33.2 |
+
+**So the inputs are still sent again.** To spare them gains nothing, and would need a way for a worker to say that it has dropped one after all. A client's last MiB [is sent twice](resuming.md#the-floor) too, which takes 8 ms at 1 Gbit/s.
+
+## What went wrong
+
+- **An invalid batch was proven twice.** The first build dropped the inherited replies whenever the slices did not fit together, and the simulator's bound on replays caught that. The leader now checks such a batch first.
+- **A calm batch after a takeover took 0.78 s, where it had taken 0.73,** in three runs of three with hollow workers on a quiet machine. A resumed run's kept replies used to tell the leader what its worker had done.
+  Without them, the next report was credited with the witness too, which distorts the worker's pace. That is fixed, but it was found by reading, and **the batch was not timed again.** If the 50 ms remain, time it with the patch's `NO_FORWARD`.

@@ -35,3 +35,9 @@ A second wrong commitment may take one more replay of kept replies to trace. A w
 
 `only_the_sums_in_doubt_are_dropped_and_asked_of_their_author_again`, `a_wrong_sum_convicts_its_sender_though_workers_have_shared_its_slices` and `kept_replies_that_are_asked_for_together_come_as_one_sum` in the scheduler, and `a_wrong_point_in_a_sum_is_traced_to_the_slices_that_sums_tie_it_to` in the prover.
 `the_last_worker_of_five_sends_at_most_64_kib_for_a_proof` is expected to fail.
+
+## Why the case still fails
+
+It has 256 slices, whose floor is 94 KB. Only a verifier that needs no values of each slice could pass it. For 128 slices the budget leaves 144 bytes a slice above the floor, and about 257 are sent.
+By count, 176 of those are the 17 reports, 20 the sums, and the rest mostly TLS. One frame for a run of reports, with three bytes for each and every tag sent once, would still take about 107, and so about 70 KB in all.
+To fit, a worker would have to stop reporting the tasks that have no reply of their own, by which the leader balances and detects hangs. Neither was built.
