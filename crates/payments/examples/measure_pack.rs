@@ -26,7 +26,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             let packing = Packing { per_slice: Some(67), blobs: true, cut: Some(CUT), ..Packing::default() };
             match *circuit {
                 KIND => pack_files(PackFiles { state: &state, genesis: None, payments, out }, packing, |_| Ok(()))?,
-                _ => pack_rollup(&state, None, payments, out, Packing { per_slice: Some(134), ..packing }, |_| Ok(()))?,
+                _ => pack_rollup(&state, None, payments, out, Packing { per_slice: Some(136), ..packing }, |_| Ok(()))?,
             };
             println!(
                 "{:.3} s, and the state has {} MB",

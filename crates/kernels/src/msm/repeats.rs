@@ -32,7 +32,7 @@ pub(super) fn take<G: Group>(adder: &Adder<G>, points: &[G::Point], scalars: &mu
     }
 
     let mut values = Column::<G::ScalarField>::stale(column_len);
-    let sets_max = column_len * size_of::<G::ScalarField>() / Bases::<G>::POINT_BYTES;
+    let sets_max = size_of_val(&values[..]) / Bases::<G>::POINT_BYTES;
     let (mut sets, mut taken) = (0, 0);
     bounds[0] = 0;
     // Long sets come first, so that the batches which only they need are full.

@@ -1,0 +1,76 @@
+# A cheaper batch of `rollup`
+
+*2027-01-10.*
+
+**Three changes make a full batch 1.04 to 1.07 times cheaper with IFMA. The aim was 1.10 to 1.15, and is missed.** Without IFMA our runs could not show a gain.
+
+## The problem
+[With a zone gone the cores are 98% busy](where-the-time-goes.md), so the slowest wait follows the CPU that a batch takes.
+
+## Where a worker's time goes
+A real worker of eight Zen 5 threads proved 20 slices of 2^18 rows, at `2e430442`. A slice took 1.55 s. The floors are counts of IFMA, at the 0.138 ns each that a bare loop took.
+
+| | Share | Over its floor |
+|---|---|---|
+| The adder's backward pass: 856 IFMA for eight additions | 39% | 1.2 |
+| Its forward pass: 400, and all the loads | 28% | 1.8 |
+| Inversions; scheduling and digits | 4%; 6% | no floor |
+| NTTs | 11% | about 1.5 |
+| Formulas | 7% | their products, about 1 |
+| The witness, page faults, copies and the kernel | about 3% | |
+
+**Wrong guess: that a real worker wastes some percent around its kernels.** It does not. The gaps are in the adder, the wires and the rows.
+
+## What each change gains
+| Change | By itself | Of a batch |
+|---|---|---|
+| The adder loads and stores between the rows of its products | 1.03 to 1.09 on the adder alone with BLS12-381, and 1.06 to 1.07 with BN254. In slices, 1.02, 1.01 and 1.08 on an MSM | 1.02 to 1.04, by its share |
+| A wire's equal values share one term | 1.11, 1.01 and 1.15 on the wires, with the old adder | 1.02, by their share |
+| A sign-up hashes its old keys in place of its points | 68 fewer rows a slot: 1,247 slices of 2^18 rows and not 1,266, or 624 of 2^19 and not 630 | 1.015, counted |
+
+The adder ran old and new in turns of a few milliseconds, in one program. The slices are from the example `batch_cost`, with the versions sharing seven cores at once, on a host with six busy threads for each core.
+
+| CPU-seconds for 49,152 payments, in 2^18 rows and twelve sizes | In all | After the seal |
+|---|---|---|
+| IFMA: `2e430442` | 2,210, 2,256, 2,248 | 1,375, 1,393, 1,407 |
+| With equal values | 2,161, 2,307, 2,178 | 1,338, 1,422, 1,383 |
+| **With all three** | **2,135, 2,170, 2,095** | **1,343, 1,375, 1,302** |
+| AVX2, in turns, with 31 slices side by side: `payments` at `7d0ced82` | 18,659, 17,666, 20,819 | 11,761, 11,403, 13,375 |
+| `2e430442` | 9,446, 8,821, 8,758 | 5,816, 5,543, 5,494 |
+| With all three | 10,346, 9,185, 8,851 | 6,528, 5,729, 5,670 |
+| The same without the adder's change, which AVX2 does not run | 9,272, 9,153, 8,362 | 5,734, 5,820, 5,325 |
+
+With IFMA and in the same way, 3,000 payments in 2^18 rows went from 162, 147 and 165 CPU-seconds to 148, 137 and 144. And 1,024 in 2^17 rows went from 64, 69 and 66 to 57, 63 and 63. Neither lost a slice.
+A batch that is a tenth full still costs 16%.
+
+With AVX2, tasks whose code had not changed varied by a quarter between runs, so those rows resolve no 3%. Within a run, a hash slice's wires fell from between 1.8 and 2.0 MSMs to between 1.6 and 1.8.
+Those runs reached their time limit before they came to `random`, so **`random` was not timed.** It has the faster adder, and pays for the search for equal values.
+
+**Memory.** One worker proved a 72nd of the target's slices, in the least budget that `tutti size` names for the target. With `payments` at `7d0ced82` it peaked at 2,717 MiB, and with `rollup` at `2e430442` at 1,706 MiB.
+Eight executors added 250 and 270 MiB. The search for equal values borrows three columns, within the seven that a task is budgeted.
+
+### The adder
+The compiled forward pass began with 530 instructions that had no product, and took 44% of its time. Now each step is cut into as many pieces as there are limbs, and the pieces of neighbouring groups take turns.
+[An earlier try](msm.md#the-adders) at this had lost, and so did our first, at 0.80. The compiler sank the products below the pieces, and chose between two buffers anew for every address. An empty `asm!` now pins each row's sums.
+
+| Tried | Result |
+|---|---|
+| The rise's carries as a piece of the next group | The forward pass lost its whole gain. We suspect addresses that are 4 KiB apart |
+| Words through memory on BN254 too | 0.85 to 0.92, so five limbs load a group at once |
+| The backward pass | 1.0 to 1.06. It was near its floor |
+| The prime's limbs read from memory at each use, outside the ladder | About 3% slower in the backward pass |
+| Batches of 1,256, 1,504 and 2,000; fetching two groups ahead | No better |
+| [A binary GCD with no branch in its loop](attempts/binary-inversion.patch), as a sketch that nothing calls | 1.4 µs, against 1.3 for `ruint`. That is the third such try |
+
+### Equal values
+A range's digit has one of five long values, a table gives a point only four, padding repeats, and so do a busy account's paths. A table of hashes finds those for each batch, in about 3 ms a wire.
+Their points are added, and the sums take one small MSM without copies. So a pair costs 22 additions and not 30, and a long set about one for each point.
+
+## Counted, and not built
+| Idea | Of a batch | Why not |
+|---|---|---|
+| Slices with only S-boxes, whose constant selectors make `H_4` zero | about 4% | A new kind of slice, with 22,000 links and a second witness for each hash |
+| 35 pairs in 2^18 rows | 1.8% | It takes 195 fewer rows a pair. Hashing the chain's reading into the chain saves 112, in place of its range, and ports on the free cells of checks 44. Digits of four values might give the rest |
+| The three wires of a partial round as one correlation, by Toom's method | 1.9% | The prover would have to find the pattern, and keep other sums |
+| Sizes that end where a plain slice does | 0.4% | |
+| A challenge of 126 bits | 2% | It changes the signatures, which wallets now make |
