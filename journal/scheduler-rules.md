@@ -114,7 +114,7 @@ A batch passes one that is due sooner and has four times its work, unless its ow
 A batch is passed only by those that are due within three of its deadlines after it.
 
 A batch is *crowded* while another presses behind it (`scheduler/crowding.rs`, `Order::Crowded`). A sealed batch with a deadline presses if one is late, or if several queues have one and their deadlines allow for a slice on one core.
-Every batch presses while the cadences need more than all the cores (`crowded_load`). So the last sealed batch, which is usually the largest, ends as soon as it can.
+Every batch presses while the cadences need nearly all the cores (`crowded_load`). So the last sealed batch, which is usually the largest, ends as soon as it can.
 For a crowded batch no gap is left empty, a task keeps only its own core from other batches, and a move must gain three times the time that it repeats, unless it relieves a straggler.
 After the first round, a worker takes all its slices of such a batch through a round task by task, so that they end together. While any batch is crowded, a lone silent worker is not Suspected, and goes straight to Down.
 
@@ -419,7 +419,7 @@ A batch whose client has named its id goes through its rounds while the ledger s
 |---|---|---|
 | fewer workers are alive than are *needed* | 503 | an eighth of the time that the shortage has lasted, up to 30 s, or less if a batch will be tried sooner |
 | some slice's key has no live holder | 503 | a task's time |
-| the queue's backlog is full | 429 | the time until the next outcome, going by the last few proofs |
+| the queue's backlog is full | 429 | the time until the next outcome, going by the last few proofs and the work in hand |
 
 From its workers' paces, cores and memory the leader works out how many like them could prove a batch in each `--cadence`,
 with a margin (`cadence_margin`). That is `workers.for_cadence` in the status. An autoscaler follows [`workers.wanted`](../docs/operating/scaling.md).
@@ -431,7 +431,7 @@ proofs, or of the typical live worker if that is quicker. One slow batch has no 
 
     needed = max(--workers-needed, min(least, --workers))
 
-With several queues, the least number adds up their cadences, and `for_cadence` is the *demand bound* of earliest deadline first (`scheduler/capacity.rs`). For each
+With several queues, the least number adds up their cadences, and so does `for_cadence`. A new queue must also pass the *demand bound* of earliest deadline first (`scheduler/deadlines.rs`). For each
 deadline, the work that can fall due within it must fit, with one task that cannot be interrupted, even if all the queues
 send a batch at once. Work that a queue's last batch did before its seal counts against the cadence, and not the deadline.
 Each queue counts itself and the older ones, so when workers are lost the newest refuses batches first.

@@ -50,15 +50,19 @@ impl Placement {
             let usable = self.sets.iter().filter(|&(&set, _)| !workers[id].is_unable(set));
             Some((id, usable.map(|(_, set)| set.slices).max()?))
         };
-        workers.ids().filter_map(reach).filter(|&(_, slices)| slices < self.slices()).collect()
+        let lacking = workers.ids().filter(|&id| workers[id].lacking_sets().next().is_some());
+        lacking.filter_map(reach).filter(|&(_, slices)| slices < self.slices()).collect()
     }
 
     pub(super) fn find_partly_served_sets(&mut self, workers: &Workers, now: Duration) -> Vec<PartlyServed> {
         let staying = Vec::from_iter(workers.ids().filter(|&id| self.is_staying(id, workers)));
-        let mut found = Vec::new();
+        let (mut found, mut lacking) = (Vec::new(), BTreeMap::<_, Vec<_>>::new());
+        for &worker in &staying {
+            workers[worker].lacking_sets().for_each(|set| lacking.entry(set).or_default().push(worker));
+        }
         for (&id, set) in &mut self.sets {
             let before = std::mem::take(&mut set.opening_since);
-            let mut unable = Vec::from_iter(staying.iter().copied().filter(|&it| !workers[it].is_able(id)));
+            let mut unable = lacking.remove(&id).unwrap_or_default();
             if unable.len() == staying.len() {
                 continue;
             }

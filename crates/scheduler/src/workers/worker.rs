@@ -212,10 +212,15 @@ impl Worker {
         matches!(self.ability(set), Some(Ability::Unable(_)))
     }
 
+    /// The sets that it cannot prove with, or is still opening.
+    pub fn lacking_sets(&self) -> impl Iterator<Item = KeySetId> {
+        self.digest().lacking.iter().copied()
+    }
+
     /// The sets that it cannot prove with yet, has reported a problem with, or has crashed on. One may come twice.
     pub fn troubled_sets(&self) -> impl Iterator<Item = KeySetId> {
         let reported = self.problems.iter().map(|(set, _)| set);
-        self.digest().lacking.iter().chain(reported).chain(self.crash_streaks.keys()).copied()
+        self.lacking_sets().chain(reported.chain(self.crash_streaks.keys()).copied())
     }
 
     /// Whether it has yet to show that it was alive after its inventory was sent.
