@@ -106,8 +106,9 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [An earlier ledger is imported, and never changed](one-log/import.md) | the import can then be killed and run again | one stop, and no way back |
 | [A coordinator serves published outcomes from its mirror, and checks freshness for all else](one-log/coordinator.md) | an outcome never changes, so an outage of the archive need not hide it | any other read costs two round trips to the archive |
 | [A chained `POST` waits for the batch that it follows](overtaking-posts.md) | a paused standby made a valid batch fail | while a coordinator is silent, a batch that fits nowhere gets 503 |
-| [Describing many queues takes one pass](status-of-many-queues.md) | a stranger's `/metrics` slowed every proof | a reading still takes queues × workers |
 | [A request pays only for the busy queues](many-queues.md) | a cluster has 1,000 queues | a set of keys that has left memory is built again for its next batch |
+| [Describing many queues takes one pass](status-of-many-queues.md) | a stranger's `/metrics` slowed every proof | a reading still passes over the workers for each SRS |
+| [The scheduler's work follows the batches in hand, and queues that share keys have lanes](many-rollups.md) | with 121 rollups on 1,000 machines, a lost zone cost a wait of 16 s | more keys on disk and in memory; measured only on a busy host |
 | [The real log runs under the model's faults, on a virtual clock](one-log/simulation.md) | a model checks rules, and not code | nothing in the ledger may use a thread or a clock of its own |
 | [A leader that cannot save is replaced by a standby that can](leader-that-cannot-save.md) | a heartbeat needs far less than a save does | probes twice a second |
 | [The settler replaces an abandoned transaction with a call that changes nothing](withdrawals.md) | a settled batch cannot be undone | a batch may bid only half of each cap |

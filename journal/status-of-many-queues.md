@@ -26,6 +26,6 @@ The rest after a reading was capped at 0.5 s, so a slow reading took four fifths
 
 The waits are mostly noise at that load, so only the first row shows the gain. The runs with 512 and 1,000 workers were not repeated.
 
-**What is left.** A reading still takes queues × (workers + slices) under the lock, in at most a tenth of the scheduler's time.
+**What was left.** A reading still took queues × (workers + slices) under the lock. [A census](many-rollups.md) has since made that queues + workers + slices.
 
 **Tests.** `describing_every_queue_estimates_each_demand_only_a_few_times` counts the demands that are worked out. `copies_take_a_tenth_of_the_time_however_slow_they_are_and_a_pause_earns_no_long_rest` checks the rest.
