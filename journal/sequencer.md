@@ -19,7 +19,7 @@ Each signature is checked by its own equation, as the packer does. A random sum 
 
 ## What the first version got wrong
 
-A model that had not written it tried to break it, and found five faults within half an hour. Each now has a test.
+A model that had not written it tried to break it, and found six faults within an hour. Each now has a test.
 
 | Fault | Fix |
 |---|---|
@@ -28,4 +28,5 @@ A model that had not written it tried to break it, and found five faults within 
 | A block with its 512 requests waited for the cadence, so a flood could outlast the seven days | Such a block closes when another request waits |
 | anvil answers a call from the block that it is making, even if the call names a hash. A root and a payments hash of two blocks stopped the sequencer, once in six runs | Only two looks that agree stop it |
 | Nothing tied blocks to their settlement. With small keys, one user's payments could put seven days of blocks before any request | Users are refused at 64 unsettled blocks |
+| A new connection waited for room, so eight addresses that kept theirs alive shut everyone else out | The address that holds the most loses its oldest |
 

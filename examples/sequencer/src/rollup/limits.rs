@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 use std::num::NonZeroU32;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::{Extension, Router};
@@ -11,8 +11,7 @@ use governor::{DefaultKeyedRateLimiter, Quota, RateLimiter};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
-use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
 
 /// Below the usual limit of 1,024 open files, so that the blocks can still be written.
 pub const CONNECTIONS_MAX: usize = 768;
@@ -44,25 +43,25 @@ impl Allowance {
 pub async fn serve(mut listener: TcpListener, routes: Router, rate: NonZeroU32) {
     let burst = rate.max(NonZeroU32::new(LIST_OPERATIONS_MAX).expect("a list may have an operation"));
     let buckets = Arc::new(RateLimiter::keyed(Quota::per_second(rate).allow_burst(burst)));
-    let (room, mut holders) = (Arc::new(Semaphore::new(CONNECTIONS_MAX)), HashMap::<IpAddr, Weak<()>>::new());
-    let mut connections = JoinSet::new();
+    // The oldest first.
+    let mut connections = Vec::<(IpAddr, AbortOnDropHandle<()>)>::new();
     for count in 1u64.. {
-        let place = room.clone().acquire_owned().await;
         let (stream, peer) = axum::serve::Listener::accept(&mut listener).await;
-        while connections.try_join_next().is_some() {}
         if count % CONNECTIONS_PER_SWEEP == 0 {
             buckets.retain_recent();
-            holders.retain(|_, holder| holder.strong_count() > 0);
         }
-        let address = subscriber(peer.ip());
-        let holder = holders.entry(address).or_default();
-        if holder.strong_count() >= rate.get() as usize {
+        connections.retain(|(_, task)| !task.is_finished());
+        let (address, holders) = (subscriber(peer.ip()), connections.iter().map(|&(holder, _)| holder));
+        if holders.clone().filter(|&holder| holder == address).count() >= rate.get() as usize {
             continue;
         }
-        let held = holder.upgrade().unwrap_or_default();
-        *holder = Arc::downgrade(&held);
+        if let Some(place) = to_make_room(holders) {
+            let (_, task) = connections.remove(place);
+            task.abort();
+            let _ = task.await;
+        }
         let routes = routes.clone().layer(Extension(Allowance { address, buckets: buckets.clone() }));
-        connections.spawn(async move {
+        let task = tokio::spawn(async move {
             let _ = stream.set_nodelay(true);
             let mut http = hyper::server::conn::http1::Builder::new();
             http.timer(TokioTimer::new()).header_read_timeout(READ_TIME_MAX).max_buf_size(HEAD_BYTES_MAX);
@@ -72,9 +71,21 @@ pub async fn serve(mut listener: TcpListener, routes: Router, rate: NonZeroU32) 
                 connection.as_mut().graceful_shutdown();
                 let _ = tokio::time::timeout(2 * READ_TIME_MAX, connection).await;
             }
-            drop((place, held));
         });
+        connections.push((address, AbortOnDropHandle::new(task)));
     }
+}
+
+/// Which connection to close for a new one, if there is no room: the oldest of an address that holds the most.
+/// If the new one waited instead, a few addresses could keep all others out.
+fn to_make_room(mut holders: impl ExactSizeIterator<Item = IpAddr> + Clone) -> Option<usize> {
+    if holders.len() < CONNECTIONS_MAX {
+        return None;
+    }
+    let mut counts = HashMap::<IpAddr, usize>::new();
+    holders.clone().for_each(|holder| *counts.entry(holder).or_default() += 1);
+    let most = counts.values().max()?;
+    holders.position(|holder| counts[&holder] == *most)
 }
 
 /// One subscriber has all the IPv6 addresses that share their first 64 bits.
@@ -82,5 +93,20 @@ fn subscriber(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
         address => address,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn whoever_holds_the_most_connections_makes_room() {
+        let address = |text: &str| subscriber(text.parse().unwrap());
+        let crowd = (0..CONNECTIONS_MAX - 2).map(|host| address(&format!("2001:db8::{host:x}")));
+        let holders = Vec::from_iter([address("192.0.2.1"), address("::ffff:192.0.2.1")].into_iter().chain(crowd));
+        assert_eq!(holders[0], holders[1]);
+        assert_eq!(to_make_room(holders[1..].iter().copied()), None);
+        assert_eq!(to_make_room(holders.iter().copied()), Some(2));
     }
 }
