@@ -30,3 +30,24 @@ A model that had not written it tried to break it, and found six faults within a
 | Nothing tied blocks to their settlement. With small keys, one user's payments could put seven days of blocks before any request | Users are refused at 64 unsettled blocks |
 | A new connection waited for room, so eight addresses that kept theirs alive shut everyone else out | The address that holds the most loses its oldest |
 
+
+## Speed
+
+[The figures](../bench/results/figures.md#the-sequencer) are from a quiet machine without IFMA, with a timer at each step of a pack. **The code before these changes was not timed there,**
+so the gains below come from a machine with IFMA at a load of 90 to 300, in one to three runs. Only those in CPU time or in one step are clear of its noise.
+
+| Change | Measured |
+|---|---|
+| The sequencer checks each signature once, gathers for 100 ms and not 20, and syncs the seal's files side by side. Not timed apart | 14.1 to 12.9 CPU-seconds a block |
+| A large batch's save starts once its tree is hashed, and only the commit waits for the seal (`files/saving.rs`) | from the seal to the end: 2.3 to 2.4 s before, and 1.1 to 1.6 after |
+| The notes' lookups run on all threads, and their chains beside the writer | those steps took 1.6 to 1.7 s, and take 1.1 to 1.6 while the save shares the cores |
+| A save compares with the state in memory, and not with the file | 0.75 to 0.8 CPU-seconds before. It now overlaps other steps, and was not timed apart |
+| The three together | 7.8 s, once, to 5.7 to 7.2 s, with the same bytes |
+| Rejected: [syncing while the tiles are inserted](attempts/flush-while-inserting.patch), a cache of 1 GB, or other settings of glibc's heap | nothing beyond the noise |
+
+A save that is taken back leaves the old state, but other bytes in the file's free pages. So a batch of under 1,024 payments, which would gain little, still saves after its seal.
+
+**The roofline of a pack.** Without IFMA it takes 16 to 19 CPU-seconds, so four cores cannot do better than 4 to 4.9 s, and it takes 5.5 to 6.5. The tree's hashes take 1.4 to 2.0 s, signatures 0.7 to 0.9,
+the notes and the writer 1.4 to 1.5, the commit 0.5 to 0.8, and reading tiles 0.5 to 0.6. With IFMA it takes 9 to 12 CPU-seconds on shared cores, so 3 s is near the limit. It has not been timed on quiet ones.
+
+We guessed that the JSON mattered. It takes 0.2 s. What is left on one thread is redb's commit, which reads each new page again for its checksum, and the chains, which could run two at a time.

@@ -68,5 +68,4 @@ A packer was killed 271 times within 0.4 s of its first write to the state. It l
 
 ## What is left
 
-The chains of the digest and the signatures, the table of repeated words, the JSON and redb's inserts each run on one thread, and mostly one after another when a batch comes from a file.
-The inserts could run before the seal, beside those.
+The inserts now run before the seal, beside the notes. [The sequencer's page](sequencer.md#speed) has the times of each step.
