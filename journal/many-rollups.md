@@ -2,7 +2,7 @@
 
 *2027-01-10.*
 
-**The scheduler's work now follows the batches in hand and their own workers. In the simulator it takes a quarter of a core, and the real leader has yet to show that.** The load is 400,000 payments of `rollup` every 12 s beside 120 smaller rollups, on 1,000 machines of 8 cores:
+**The scheduler's work now follows the batches in hand and their own workers. In the simulator it takes a quarter of a core, but the real leader can still stall at that load.** The load is 400,000 payments of `rollup` every 12 s beside 120 smaller rollups, on 1,000 machines of 8 cores:
 
     tutti-simulator slots --workers 1000 --rollups 121 --payments 400000 --faults zone --before-peak 1
 
@@ -117,8 +117,11 @@ Two first tries failed. A batch that had yielded still counted as pressing, whic
 
 A slice costs the leader 0.2 ms, a third of it on the scheduler's thread, and 20 KiB. A worker costs 20 KiB too. At that rate the provider's 14,000 slices take the scheduler's thread about 1 s a slot. Plans for a new round run on other threads, and are not in that column.
 
-**Two things were not shown.** The last two rows waited 1.3 s and 1.8 s, at loads of 170 and 230, which cannot tell a tenth. And the provider's whole load (`--workers 1000 --slices 10304 --small-queues 44 --idle-queues 76 --msm-ms 180 --body-mb 250`) did not end in 120 s, before these changes or after, with 61 s and 52 s of the leader's CPU.
-The fleet's own threads were starved, but that is ten times the CPU that the rates above foresee, and may be a storm of moves. A short profile had forecasts first, and then the search for the worker that a moved task's late reply is to be taken from. Both need a quiet machine.
+At a load of 64, with 12 threads for the fleet, a lone batch of 4,096 slices on 1,000 workers waited 1.25 s, and 1.35 s beside those idle queues: 8% more, from one run of five trials each.
+
+**The provider's whole load stalls the real leader.** `--workers 1000 --slices 10304 --small-queues 44 --idle-queues 76 --msm-ms 180 --body-mb 250` did not end in 120 s, before these changes or after, nor in 50 s at a load of 64, where the leader took 46 s of CPU.
+Without the large body, one trial took 6.6 s, with 1.3 s on the scheduler's thread and 11.9 s in the whole leader, and the next had not ended after about 20 s. The simulator does not show this.
+A profile of the stall is led by the search for the worker that a moved task's late reply is to be taken from, and then by forecasts. So it is probably a storm of moves, begun by workers that a busy host makes late.
 [A patch](attempts/holders-first.patch) for `6f6fccff` skips that search for a duplicate, and tries the holders first. It should have changed no order, but it changed a run of `slots`, and why was not traced.
 
 **The next limit is each batch's fixed cost outside the scheduler:** about 35 ms in a queue's first batch, most likely in the combiner. A thousand batches at once would take 35 core-seconds. After that come many sets of keys, since each new set sends the whole list to every worker, and many SRSs, each of which has a placement as wide as the fleet.
