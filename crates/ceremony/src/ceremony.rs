@@ -2,7 +2,7 @@
 
 use tutti_keys::CurveName;
 
-use crate::check::Checked;
+use crate::checked::Checked;
 use crate::jobs::Step;
 use crate::store::numbered;
 use crate::table::Table;

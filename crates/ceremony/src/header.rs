@@ -1,12 +1,11 @@
-//! The chain's header, which fixes the table's shape, and the two kinds of word that a record shows to people.
+//! The chain's header, which fixes the table's shape.
 
 use std::fmt;
-use std::str::FromStr;
 
 use tutti_circuit::Shape;
 use tutti_verifier::encoding::{Reader, WORD_BYTES, Word};
 
-use crate::Invalid;
+use crate::{Invalid, Name};
 
 const ROWS_LOG2_MIN: u32 = 2;
 /// The table has this many strips for each slice, since `Hy` has degree below 5M.
@@ -84,50 +83,6 @@ impl fmt::Display for Header {
             if slices_log2 == 0 { "one slice".into() } else { format!("up to {} slices", 1u32 << slices_log2) };
         write!(f, "{slices} of up to 2^{rows_log2} rows")?;
         if area_log2 < rows_log2 + slices_log2 { write!(f, ", and 2^{area_log2} rows in all") } else { Ok(()) }
-    }
-}
-
-/// A ceremony's title or a contributor's name. Anyone can write any name, and a stranger's may be any 32 bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Name(pub Word);
-
-impl FromStr for Name {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        if text.is_empty() || text.len() > WORD_BYTES || text.contains(char::is_control) {
-            return Err("give from 1 to 32 bytes of text, on one line");
-        }
-        let mut word = [0; WORD_BYTES];
-        word[..text.len()].copy_from_slice(text.as_bytes());
-        Ok(Name(word))
-    }
-}
-
-impl fmt::Display for Name {
-    /// Escapes whatever could move a terminal's cursor, and so fake another line of a listing.
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let text = String::from_utf8_lossy(&self.0);
-        f.pad(&text.trim_end_matches('\0').escape_debug().to_string().replace("\\'", "'"))
-    }
-}
-
-/// A keccak256 hash: a contribution's fingerprint, or the digest of a table or a strip.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Hash(pub Word);
-
-impl FromStr for Hash {
-    type Err = &'static str;
-
-    fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let word = hex::FromHex::from_hex(text.strip_prefix("0x").unwrap_or(text));
-        word.map(Hash).map_err(|_| "a fingerprint has 64 hex digits")
-    }
-}
-
-impl fmt::Display for Hash {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.pad(&hex::encode(self.0))
     }
 }
 

@@ -57,26 +57,31 @@ mod audit;
 mod ceremony;
 mod chain;
 mod check;
+mod checked;
 mod contribute;
 mod derive;
 mod error;
 mod finalise;
 mod header;
+mod invalid;
 mod jobs;
 mod store;
 mod table;
+mod words;
 
 use ark_ec::short_weierstrass::SWCurveConfig;
 pub use audit::{HashedCircuit, audit, audit_sizes};
 pub use ceremony::{Ceremony, curve_of, header_of};
 pub use chain::{Chain, Contribution, Secrets};
-pub use error::{Error, Invalid};
-pub use header::{Hash, Header, Name};
+pub use error::Error;
+pub use header::Header;
+pub use invalid::Invalid;
 pub use jobs::{Part, Progress, Runner};
 pub use store::Store;
 use tutti_kernels::Branchless;
 use tutti_keys::NamedCurve;
 use tutti_prover::{Bls12_381, Bn254};
+pub use words::{Hash, Name};
 
 /// A curve that a ceremony can be held on.
 pub trait Curve: NamedCurve<G2: SWCurveConfig<BaseField: Branchless, ZeroFlag = ()>> {}

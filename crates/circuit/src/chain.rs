@@ -4,9 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use ark_ff::PrimeField;
 
-use crate::{
-    Layout, Link, Port, Shape, ShapeError, Size, SizedLayouts, Sizes, SliceId, Step, Steps, Variable, connect,
-};
+use crate::{Layout, Link, Shape, ShapeError, Size, SizedLayouts, Sizes, SliceId, Step, Steps, connect};
 
 /// A step, repeated through every active slice. The public inputs are the first state, the last, and then any
 /// [`BatchValues`](crate::BatchValues).
@@ -81,17 +79,4 @@ impl<F: PrimeField> Chain<F> {
 
 fn size<F: PrimeField>(steps: &Steps<F>, active: u32) -> Size {
     Size { active, capacity: u64::from(active) * u64::from(steps.count()) }
-}
-
-/// The copies that carry one value from slice 0's `first`, through each slice's `enters` and `leaves`, to its `last`
-/// if it has one.
-pub(crate) fn chain_copies(
-    active: u32,
-    first: Variable,
-    last: Option<Variable>,
-    [enters, leaves]: [Variable; 2],
-) -> impl Iterator<Item = [Port; 2]> {
-    let between = (1..active).map(move |slice| [(slice - 1, leaves), (slice, enters)]);
-    let end = last.map(|last| [(active - 1, leaves), (0, last)]);
-    between.chain([[(0, first), (0, enters)]]).chain(end)
 }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use ark_ff::PrimeField;
 use rayon::prelude::*;
 
-use crate::{AtSize, Cell, Circuit, Layout, Link, NoWitness, Refusal, SliceId, Split, Unavailable, Witness};
+use crate::{AtSize, Broken, Cell, Circuit, Layout, Link, NoWitness, SliceId, Split, Witness};
 
 /// Checks every constraint of a batch at its size, with as many slices' witnesses in memory as the ambient pool has threads.
 pub fn check<F: PrimeField>(circuit: &dyn Circuit<F>, split: &Split<F>) -> Result<(), Broken> {
@@ -89,25 +89,4 @@ fn valued_links<F: PrimeField>(
         value: witness.values[template.variable(cell) as usize],
     };
     links.iter().map(valued).collect()
-}
-
-/// A constraint that does not hold.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it all")]
-pub enum Broken {
-    #[error("slice {slice}: {refusal}")]
-    Refused { slice: SliceId, refusal: Refusal },
-    #[error("slice {slice}: the gate of row {row} ({label}) does not hold")]
-    Gate { slice: SliceId, row: u32, label: String },
-    #[error("slice 0: public input {index} is not the value that the batch claims")]
-    PublicInput { index: usize },
-    #[error("{} of slice {} must be a copy of {} of slice {}, and differs", .from.1, .from.0, .to.1, .to.0)]
-    Copy { from: (SliceId, Cell), to: (SliceId, Cell) },
-    #[error("slice {slice}: the witness has {actual} values for {expected} variables; fix the circuit's `witness`")]
-    WitnessLength { slice: SliceId, expected: u32, actual: usize },
-    #[error("the numbers of inputs and public inputs are not those of any size; fix the circuit's `split`")]
-    Split,
-    /// The check could not be made, so nothing is known about the batch.
-    #[error(transparent)]
-    Unavailable(#[from] Unavailable),
 }

@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use ark_ff::PrimeField;
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
-use crate::{AtTheEnd, Footprint, Layout, Link, Shape, Size, Sizes, SliceId, Splitter, Variable};
+use crate::{
+    BatchError, Footprint, Layout, Link, NoWitness, Shape, Size, Sizes, SliceId, Split, Splitter, Unavailable, Witness,
+};
 
 /// The exit code of a process that gives up through no fault of the batch: `EX_TEMPFAIL` of sysexits.h.
 pub const MACHINE_TROUBLE_EXIT_CODE: i32 = 75;
@@ -130,72 +131,15 @@ pub enum Example {
     DummyInputs(Vec<Bytes>),
 }
 
-/// A batch, cut up for the workers.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Split<F> {
-    /// What the batch claims.
-    pub public_inputs: Vec<F>,
-    /// One input for each active slice. Their count names the batch's [size](Circuit::sizes).
-    pub inputs: Vec<Bytes>,
-}
+/// The splitter of a circuit that needs its whole batch. It waits for the end, and calls [`Circuit::split`].
+pub struct AtTheEnd<C: ?Sized>(pub Arc<C>);
 
-/// The values of one slice.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Witness<F> {
-    /// One value for each of the template's variables. That of [`UNUSED`](crate::UNUSED) is zero.
-    pub values: Vec<F>,
-}
-
-impl<F: Copy> Witness<F> {
-    /// The values of a row's three wires.
-    pub fn wires(&self, wires: [Variable; 3]) -> [F; 3] {
-        wires.map(|variable| self.values[variable as usize])
+impl<F: PrimeField, C: Circuit<F> + ?Sized> Splitter<F> for AtTheEnd<C> {
+    fn advance(&mut self, _body: &[u8]) -> Result<Vec<(SliceId, Bytes)>, BatchError> {
+        Ok(Vec::new())
     }
-}
 
-/// Why a batch is turned away before it is saved.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-pub enum BatchError {
-    /// The bytes are no batch.
-    #[error("the batch is malformed: {0}; pack it again")]
-    Malformed(String),
-    /// The batch holds more than the circuit has room for.
-    #[error("the batch is too large: {0}; send it as several batches")]
-    TooLarge(String),
-    /// The batch was packed for something else.
-    #[error("the batch is for another circuit: {0}; pack it for this queue's circuit, or send it to its own queue")]
-    OtherCircuit(String),
-}
-
-/// Why an input has no witness. The text names the payment or constraint, and is the same on every machine.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("{0}")]
-pub struct Refusal(pub String);
-
-impl From<BatchError> for Refusal {
-    fn from(error: BatchError) -> Self {
-        Refusal(error.to_string())
-    }
-}
-
-/// Why a machine cannot read a stored part of a circuit. It is no batch's fault, and another try may work.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct Unavailable(pub String);
-
-/// Why [`Circuit::witness`] gave none.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum NoWitness {
-    /// The input is at fault.
-    #[error(transparent)]
-    Refused(Refusal),
-    /// The machine is at fault.
-    #[error(transparent)]
-    Unavailable(#[from] Unavailable),
-}
-
-impl<T: Into<Refusal>> From<T> for NoWitness {
-    fn from(refusal: T) -> Self {
-        NoWitness::Refused(refusal.into())
+    fn finish(self: Box<Self>, body: &Bytes) -> Result<Split<F>, BatchError> {
+        self.0.split(body)
     }
 }

@@ -29,6 +29,19 @@ pub struct Link {
 /// A variable of one slice.
 pub type Port = (SliceId, Variable);
 
+/// The copies that carry one value from slice 0's `first`, through each slice's `enters` and `leaves`, to its `last`
+/// if it has one.
+pub(crate) fn chain_copies(
+    active: u32,
+    first: Variable,
+    last: Option<Variable>,
+    [enters, leaves]: [Variable; 2],
+) -> impl Iterator<Item = [Port; 2]> {
+    let between = (1..active).map(move |slice| [(slice - 1, leaves), (slice, enters)]);
+    let end = last.map(|last| [(active - 1, leaves), (0, last)]);
+    between.chain([[(0, first), (0, enters)]]).chain(end)
+}
+
 /// Lays out one slice for each template, with each pair of `copies` constrained to be equal.
 ///
 /// # Panics

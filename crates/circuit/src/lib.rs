@@ -30,6 +30,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod at_size;
 pub mod batch;
 mod batch_values;
 mod builder;
@@ -37,6 +38,7 @@ mod chain;
 mod check;
 mod circuit;
 mod digest;
+mod error;
 mod footprint;
 mod gate;
 mod layout;
@@ -53,15 +55,14 @@ mod splitter;
 mod steps;
 mod template;
 
+pub use at_size::AtSize;
 pub use batch_values::{Accumulator, BatchValues};
 pub use builder::Builder;
 pub use chain::Chain;
-pub use check::{Broken, check, check_slice, dry_run};
-pub use circuit::{
-    BatchError, Circuit, Example, MACHINE_TROUBLE_EXIT_CODE, NoWitness, PLAIN_SLICE_COST, Refusal, Split, Unavailable,
-    Witness,
-};
+pub use check::{check, check_slice, dry_run};
+pub use circuit::{AtTheEnd, Circuit, Example, MACHINE_TROUBLE_EXIT_CODE, PLAIN_SLICE_COST};
 pub use digest::digest;
+pub use error::{BatchError, NoWitness, Refusal, Unavailable};
 pub use footprint::{Footprint, RareSlices};
 pub use gate::{Gate, fifth_power, scaled};
 pub use layout::{Ends, Layout, Link, Port, connect};
@@ -71,8 +72,8 @@ pub use program::{Program, RowSolver, Unsatisfied};
 pub use recent::RecentTemplates;
 pub use recipe::{AssetHash, AssetSource, Assets, COMMON_ASSET, Recipe, is_node_asset, slice_asset};
 pub use shape::{Shape, ShapeError};
-pub use sizes::{AtSize, SIZES_MAX, Size, SizedLayouts, Sizes};
-pub use splitter::{AtTheEnd, Splitter, split_in_pieces};
+pub use sizes::{SIZES_MAX, Size, SizedLayouts, Sizes};
+pub use splitter::{Split, Splitter, split_in_pieces};
 pub use steps::{Ports, Step, Steps};
-pub use template::{Cell, Row, Template, UNUSED, Variable};
+pub use template::{Broken, Cell, Row, Template, UNUSED, Variable, Witness};
 pub use tutti_protocol::SliceId;

@@ -15,7 +15,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 use crate::batch::{self, Header, WORD_BYTES};
-use crate::chain::chain_copies;
+use crate::layout::chain_copies;
 use crate::{
     BatchError, Circuit, Example, Footprint, Gate, Layout, NoWitness, Row, Shape, ShapeError, SliceId, Split, Template,
     UNUSED, Unavailable, Variable, Witness, connect,

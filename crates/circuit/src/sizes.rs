@@ -4,19 +4,14 @@
 //! has the same template and the same witness at every size, and only its links may differ. No link is read before the first
 //! challenge, so the work that is done while a batch fills serves whichever size the batch ends at.
 //!
-//! A size is named by its count of active slices, and a batch's size is the count of inputs in its [`Split`].
+//! A size is named by its count of active slices, and a batch's size is the count of inputs in its [`Split`](crate::Split).
 
 use std::collections::BTreeMap;
 use std::ops::Deref;
 
-use ark_ff::PrimeField;
-use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    BatchError, Circuit, Example, Footprint, Layout, Link, NoWitness, Shape, ShapeError, SliceId, Split, Unavailable,
-    Witness,
-};
+use crate::{Layout, Link, ShapeError, SliceId};
 
 /// No circuit has more sizes. More than about twelve save little, and each takes a contract.
 pub const SIZES_MAX: u32 = 64;
@@ -113,67 +108,13 @@ impl<F: Clone> SizedLayouts<F> {
         SizedLayouts { whole, other_links }
     }
 
-    /// For [`Circuit::layout`].
+    /// For [`Circuit::layout`](crate::Circuit::layout).
     pub fn layout(&self, slice: SliceId) -> Layout<F> {
         self.whole[slice as usize].clone()
     }
 
-    /// For [`Circuit::links_at`].
+    /// For [`Circuit::links_at`](crate::Circuit::links_at).
     pub fn links_at(&self, active: u32, slice: SliceId) -> Option<Vec<Link>> {
         self.other_links.get(&(active, slice)).cloned()
-    }
-}
-
-/// One size of a circuit, as a circuit of its own: what that size's verifying key commits to.
-pub struct AtSize<'a, F> {
-    whole: &'a dyn Circuit<F>,
-    active: u32,
-}
-
-impl<'a, F: PrimeField> AtSize<'a, F> {
-    /// Each size of `whole`, the smallest first.
-    pub fn all(whole: &'a dyn Circuit<F>) -> Vec<Self> {
-        whole.sizes().iter().map(|size| AtSize { whole, active: size.active }).collect()
-    }
-
-    /// The size with so many active slices, if `whole` has one.
-    pub fn new(whole: &'a dyn Circuit<F>, active: usize) -> Option<Self> {
-        whole.sizes().position(active).map(|_| AtSize { whole, active: active as u32 })
-    }
-
-    /// A slice's links, if they are not those that it has in the whole circuit.
-    pub fn other_links(&self, slice: SliceId) -> Result<Option<Vec<Link>>, Unavailable> {
-        if self.active == self.whole.shape().active { Ok(None) } else { self.whole.links_at(self.active, slice) }
-    }
-}
-
-impl<F: PrimeField> Circuit<F> for AtSize<'_, F> {
-    fn shape(&self) -> Shape {
-        Shape { active: self.active, ..self.whole.shape() }
-    }
-
-    fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable> {
-        let Layout { template, links } = self.whole.layout(slice)?;
-        Ok(Layout { template, links: self.other_links(slice)?.unwrap_or(links) })
-    }
-
-    fn footprint(&self) -> Footprint {
-        self.whole.footprint()
-    }
-
-    fn batch_bytes_max(&self) -> usize {
-        self.whole.batch_bytes_max()
-    }
-
-    fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError> {
-        self.whole.split(batch)
-    }
-
-    fn witness(&self, slice: SliceId, input: &[u8]) -> Result<Witness<F>, NoWitness> {
-        self.whole.witness(slice, input)
-    }
-
-    fn example(&self, slice: SliceId) -> Result<Example, Unavailable> {
-        self.whole.example(slice)
     }
 }

@@ -1,16 +1,23 @@
 //! Cutting a batch into its slices' inputs while it is still arriving.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use ark_ff::PrimeField;
 use bytes::Bytes;
 
-use crate::{BatchError, Circuit, SliceId, Split};
+use crate::{BatchError, SliceId};
+
+/// A batch, cut up for the workers.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Split<F> {
+    /// What the batch claims.
+    pub public_inputs: Vec<F>,
+    /// One input for each active slice. Their count names the batch's [size](crate::Circuit::sizes).
+    pub inputs: Vec<Bytes>,
+}
 
 /// Cuts one batch into inputs as its bytes arrive, so that slices can be proven before the batch is complete.
 ///
-/// However the bytes are cut, the result is that of [`Circuit::split`], and the cost is linear in their number.
+/// However the bytes are cut, the result is that of [`Circuit::split`](crate::Circuit::split), and the cost is linear in their number.
 /// Like `split`, it runs in a child process of the coordinator. After an error it must not be used again.
 pub trait Splitter<F>: Send {
     /// Reads on. `body` is all that has arrived so far, so it starts with the `body` of the call before.
@@ -26,22 +33,9 @@ pub trait Splitter<F>: Send {
 
     /// Says, before any other call, that the batch is saved already, perhaps by an earlier release.
     ///
-    /// Without this a splitter may refuse a batch that [`Circuit::split`] takes, so that it goes to the queue's other keys.
+    /// Without this a splitter may refuse a batch that [`Circuit::split`](crate::Circuit::split) takes, so that it goes to the queue's other keys.
     /// A saved batch must be split, or it would never get an outcome.
     fn expect_saved(&mut self) {}
-}
-
-/// The splitter of a circuit that needs its whole batch. It waits for the end, and calls [`Circuit::split`].
-pub struct AtTheEnd<C: ?Sized>(pub Arc<C>);
-
-impl<F: PrimeField, C: Circuit<F> + ?Sized> Splitter<F> for AtTheEnd<C> {
-    fn advance(&mut self, _body: &[u8]) -> Result<Vec<(SliceId, Bytes)>, BatchError> {
-        Ok(Vec::new())
-    }
-
-    fn finish(self: Box<Self>, body: &Bytes) -> Result<Split<F>, BatchError> {
-        self.0.split(body)
-    }
 }
 
 /// For testing a splitter: gives it pieces of these lengths, and then the whole of `body`.

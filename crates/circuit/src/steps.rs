@@ -20,7 +20,7 @@ use std::slice::ChunksMut;
 use ark_ff::PrimeField;
 use rayon::prelude::*;
 
-use crate::chain::chain_copies;
+use crate::layout::chain_copies;
 use crate::{
     BatchValues, Gate, Port, Program, Row, RowSolver, ShapeError, Template, UNUSED, Unsatisfied, Variable, Witness,
 };

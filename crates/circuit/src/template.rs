@@ -6,7 +6,7 @@ use ark_ff::{BigInteger, PrimeField};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use crate::{Broken, Gate, SliceId, Witness};
+use crate::{Gate, Refusal, SliceId, Unavailable};
 
 /// An index into a slice's witness. All the cells that hold one variable are copies of each other.
 pub type Variable = u32;
@@ -139,4 +139,39 @@ impl<F: PrimeField> Template<F> {
         }
         hasher.finalize().into()
     }
+}
+
+/// The values of one slice.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Witness<F> {
+    /// One value for each of the template's variables. That of [`UNUSED`](crate::UNUSED) is zero.
+    pub values: Vec<F>,
+}
+
+impl<F: Copy> Witness<F> {
+    /// The values of a row's three wires.
+    pub fn wires(&self, wires: [Variable; 3]) -> [F; 3] {
+        wires.map(|variable| self.values[variable as usize])
+    }
+}
+
+/// A constraint that does not hold.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum Broken {
+    #[error("slice {slice}: {refusal}")]
+    Refused { slice: SliceId, refusal: Refusal },
+    #[error("slice {slice}: the gate of row {row} ({label}) does not hold")]
+    Gate { slice: SliceId, row: u32, label: String },
+    #[error("slice 0: public input {index} is not the value that the batch claims")]
+    PublicInput { index: usize },
+    #[error("{} of slice {} must be a copy of {} of slice {}, and differs", .from.1, .from.0, .to.1, .to.0)]
+    Copy { from: (SliceId, Cell), to: (SliceId, Cell) },
+    #[error("slice {slice}: the witness has {actual} values for {expected} variables; fix the circuit's `witness`")]
+    WitnessLength { slice: SliceId, expected: u32, actual: usize },
+    #[error("the numbers of inputs and public inputs are not those of any size; fix the circuit's `split`")]
+    Split,
+    /// The check could not be made, so nothing is known about the batch.
+    #[error(transparent)]
+    Unavailable(#[from] Unavailable),
 }

@@ -32,6 +32,7 @@ mod hedge;
 mod lag;
 mod named;
 mod open;
+mod open_body;
 mod progress;
 mod queues;
 mod request;
@@ -43,7 +44,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use follow::Follower;
-pub use open::BatchWriter;
+pub use open_body::BatchWriter;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 pub use queues::QueueSettings;
 use request::{Body, Request};

@@ -10,7 +10,7 @@ use reqwest::Method;
 use tutti_api::ContentDigest;
 
 use crate::Error;
-use crate::open::OpenBody;
+use crate::open_body::OpenBody;
 
 /// How long a coordinator gets to answer before the next one is asked too.
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(750);

@@ -45,5 +45,5 @@ pub use durable::{Access, Draft, create_folder, rename, replace, replace_own, re
 pub use ending::{END_MARK, Ending, Piece, Progress};
 pub use error::Error;
 pub use names::{folder_of, follow_links, place_of};
-pub use output::{Output, is_standard_output_discarded};
-pub use transaction::{Sink, Transaction};
+pub use output::{Output, Sink, is_standard_output_discarded};
+pub use transaction::Transaction;

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use crate::error::cannot_write;
 use crate::names::{is_same_file, names_of};
-use crate::{Access, Error, Sink, folder_of, place_of, private, replace};
+use crate::{Access, Error, folder_of, place_of, private, replace};
 
 /// Where a result goes. Making one opens and changes nothing.
 #[derive(Clone, Debug)]
@@ -25,6 +25,14 @@ enum Kind {
     StandardOutput,
     /// A pipe, a device or an open file. If a shell has redirected it to a file, a result goes after what is there.
     Stream,
+}
+
+/// Where a batch goes.
+pub enum Sink<'a> {
+    /// A file, which gets the whole batch or is left alone.
+    File(&'a Path),
+    /// Each part is written at once, and the pipe is dropped at the seal. After an error, it has had no end marker.
+    Pipe(Box<dyn Write + 'a>),
 }
 
 impl Output {

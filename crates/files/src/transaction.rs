@@ -1,17 +1,9 @@
 //! A packer's transaction: a batch is written in parts, and counts only once it is sealed.
 
 use std::io::Write;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
-use crate::{Access, Error, Output, check_apart};
-
-/// Where a batch goes.
-pub enum Sink<'a> {
-    /// A file, which gets the whole batch or is left alone.
-    File(&'a Path),
-    /// Each part is written at once, and the pipe is dropped at the seal. After an error, it has had no end marker.
-    Pipe(Box<dyn Write + 'a>),
-}
+use crate::{Access, Error, Output, Sink, check_apart};
 
 /// A batch that is being written. Dropping it before its seal changes no file.
 pub struct Transaction<'a> {

@@ -46,9 +46,6 @@ pub fn whole_groups<'a>(slices: u32, replies: impl Iterator<Item = (SliceId, &'a
     groups.into_values().collect()
 }
 
-/// Adds up replies of one task. It gives `None` if one of them is malformed.
-pub type AddReplies = fn(&[Bytes]) -> Option<Bytes>;
-
 /// How a worker may save bytes on a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Grouping {

@@ -37,13 +37,13 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::bundle::Bundle;
 pub use crate::delta::{Delta, KnownTag, RecentReplies};
-pub use crate::group::{AddReplies, Grouping, Sum, first_of_sum, in_sum, whole_groups};
+pub use crate::group::{Grouping, Sum, first_of_sum, in_sum, whole_groups};
 pub use crate::joined_name::{joined_name, label_of};
 pub use crate::keys::{KeyId, KeySetId, NamedKeys, SrsId};
 pub use crate::ledger::LedgerId;
 pub use crate::message::*;
 pub use crate::seed::Seed;
-pub use crate::task::{Reuse, Task, TaskId, TaskSet, TaskTable};
+pub use crate::task::{AddReplies, Reuse, Task, TaskId, TaskSet, TaskTable};
 pub use crate::verdict::{Challenges, EarlyReply, SliceReplies, Verdict};
 pub use crate::version::{PROTOCOL_VERSION, RELEASE};
 

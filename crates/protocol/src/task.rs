@@ -6,8 +6,6 @@ use std::ops::{BitAnd, BitOr, BitOrAssign, Index, Sub, SubAssign};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::AddReplies;
-
 /// A part of the work on one slice. Once a worker has begun a task, it runs it to the end.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Task {
@@ -38,6 +36,9 @@ pub struct Reuse {
     /// What it costs beyond its [`Task::cost`] on a worker that has not run all of those.
     pub cost_without: f32,
 }
+
+/// Adds up replies of one task. It gives `None` if one of them is malformed.
+pub type AddReplies = fn(&[Bytes]) -> Option<Bytes>;
 
 /// Every task of a slice, and the rounds that they fall into.
 ///

@@ -4,7 +4,8 @@ use ark_ec::pairing::Pairing;
 use ark_ec::short_weierstrass::{Affine, SWCurveConfig};
 use ark_ff::PrimeField;
 
-use crate::encoding::WORD_BYTES;
+/// The bytes of a scalar.
+pub const WORD_BYTES: usize = 32;
 
 /// A point of G1.
 pub type Point<C> = Affine<<C as Curve>::G1>;

@@ -6,10 +6,8 @@ use ark_ec::AffineRepr;
 use ark_ec::short_weierstrass::{Affine, SWCurveConfig};
 use ark_ff::{Field, PrimeField};
 
+pub use crate::curve::WORD_BYTES;
 use crate::{Curve, Point, Rejected};
-
-/// The bytes of a scalar.
-pub const WORD_BYTES: usize = 32;
 
 /// A scalar or a count, big-endian.
 pub type Word = [u8; WORD_BYTES];

@@ -13,7 +13,8 @@ use super::vector::{Vector, in_lanes, unroll};
 use super::words;
 use crate::element::coordinate::Coordinate;
 use crate::element::stored::Stored;
-use crate::interface::points::{Coordinates, PointJob};
+use crate::interface::coordinates::Coordinates;
+use crate::interface::points::PointJob;
 
 /// A product of factors, or the sum of two.
 const PRODUCT: Bounds = Bounds { limb: 1001, value: 700 };

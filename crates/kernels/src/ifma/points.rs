@@ -8,7 +8,8 @@ use super::vector::{Vector, each, ifma};
 use crate::buffer::align_stack;
 use crate::element::coordinate::Coordinate;
 use crate::element::stored::Stored;
-use crate::interface::points::{Coordinates, PointJob};
+use crate::interface::coordinates::Coordinates;
+use crate::interface::points::PointJob;
 
 pub(super) fn run<G, const N: usize, const W: usize>(job: PointJob<G>)
 where

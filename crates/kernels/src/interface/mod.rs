@@ -5,6 +5,7 @@
 
 pub(crate) mod assignment;
 pub(crate) mod batch;
+pub(crate) mod coordinates;
 mod curve;
 pub(crate) mod digits;
 pub(crate) mod form;

@@ -3,7 +3,8 @@
 use crate::element::branchless::Branchless;
 use crate::element::coordinate::Coordinate;
 use crate::element::stored::{Stored, Words};
-use crate::interface::points::{Coordinates, PointJob};
+use crate::interface::coordinates::Coordinates;
+use crate::interface::points::PointJob;
 
 pub(crate) fn run<G: Stored>(job: PointJob<G>) {
     job.run::<One<G::BaseField>>();

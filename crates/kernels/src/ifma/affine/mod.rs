@@ -11,6 +11,7 @@
 //! steps of a [`slot`] come in [`pieces`], so that those with no products can fill the gaps of the others.
 
 mod ladder;
+mod limbs;
 mod ordered;
 mod passes;
 mod pieces;

@@ -4,8 +4,9 @@
 use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1};
 use std::hint::black_box;
 
+use super::limbs::Words;
 use super::pieces::Pieces;
-use super::points::{Fetching, Loading, Offsets, Point, Storing, Words};
+use super::points::{Fetching, Loading, Offsets, Point, Storing};
 use super::slot::{Filling, FindingX, FindingY, Ripple, Slot, Squaring};
 use crate::buffer::{align_stack, prefetch};
 use crate::ifma::field::Lanes;

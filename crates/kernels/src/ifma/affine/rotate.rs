@@ -1,6 +1,7 @@
 //! The curve's endomorphism, which multiplies a point's x by β.
 
-use super::points::{Point, lift, pack};
+use super::limbs::lift;
+use super::points::{Point, pack};
 use crate::buffer::align_stack;
 use crate::ifma::field::{Lanes, Spread};
 use crate::ifma::modulus::Modulus;

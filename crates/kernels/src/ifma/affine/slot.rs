@@ -6,9 +6,9 @@
 use bytemuck::{Pod, Zeroable};
 
 use super::ladder::pair_of_products;
+use super::limbs::{Words, lift, lift_choice, lift_limb, limb};
 use super::ordered::{constant, pin, read, write};
 use super::pieces::Pieces;
-use super::points::{Words, lift, lift_choice, lift_limb, limb};
 use crate::ifma::field::{Columns, Lanes};
 use crate::ifma::modulus::{LIMB_BITS, LIMB_MASK, Modulus, times};
 use crate::ifma::vector::{Vector, each};

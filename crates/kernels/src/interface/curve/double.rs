@@ -6,7 +6,7 @@ use super::jacobian::Jacobian;
 use super::normalize::Results;
 use super::{X, Y, constant, load};
 use crate::element::stored::Stored;
-use crate::interface::points::Coordinates;
+use crate::interface::coordinates::Coordinates;
 
 /// The subgroup's order is odd, so only infinity doubles to Z = 0. It is stored as (0, 0), and comes out so.
 #[inline(always)]

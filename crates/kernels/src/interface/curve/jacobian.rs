@@ -6,7 +6,7 @@
 //! Bounds, in multiples of p: X and x are below 6, Y and y at most 4, and Z below 2. The comments give the others.
 
 use crate::element::stored::Stored;
-use crate::interface::points::Coordinates;
+use crate::interface::coordinates::Coordinates;
 
 #[derive(Clone, Copy)]
 pub(super) struct Affine<C> {

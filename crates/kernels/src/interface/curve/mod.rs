@@ -15,7 +15,7 @@ pub(super) use double::double;
 use jacobian::{Affine, Jacobian};
 pub(super) use multiply::multiply;
 
-use super::points::Coordinates;
+use super::coordinates::Coordinates;
 use crate::element::coordinate::Coordinate;
 use crate::element::stored::{Stored, Words};
 

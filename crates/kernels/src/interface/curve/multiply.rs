@@ -11,7 +11,7 @@ use super::normalize::Results;
 use super::{X, Y, constant, load};
 use crate::element::halves::{DIGIT_BITS, DIGITS, Halves};
 use crate::element::stored::Stored;
-use crate::interface::points::Coordinates;
+use crate::interface::coordinates::Coordinates;
 
 const TABLE_LEN: usize = 1 << (DIGIT_BITS - 1);
 

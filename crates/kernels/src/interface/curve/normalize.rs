@@ -5,7 +5,7 @@ use ark_ff::{AdditiveGroup, BigInteger, Field, PrimeField};
 use super::jacobian::{Affine, Jacobian};
 use super::{X, Y, constant, power, store};
 use crate::element::stored::Stored;
-use crate::interface::points::Coordinates;
+use crate::interface::coordinates::Coordinates;
 
 /// Groups of results, each as many as there are lanes.
 pub(super) struct Results<C> {
