@@ -42,7 +42,7 @@ The contracts, the slot's and the collectors' rows, the group's equation, the pa
 ## What was run
 
 Each run had real proofs, on anvil with Osaka's rules, with keys of 4, 16 or 520 slots. The drivers are in [a patch](attempts/bridge-probes.patch) on `5662df6d`.
-The change that has a sign-up share a hash's rows came later: it was read, and no run had it.
+The change that has a sign-up share a hash's rows came later. It was read, and the odd input, the stolen key and a fifth run of kills, with 295 operations, then held on it too.
 In the runs with faults, four users recorded every answer. The record was then compared with the blocks' files, with a state that `fetch` and `rebuild` made from the chain alone, and with the contract's debts and ether.
 
 | Promise | Trial | Verdict |
