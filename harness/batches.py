@@ -11,17 +11,12 @@ from pathlib import Path
 from random import Random
 
 import blobs
+from checksums import without_checksum
 
 CHECKPOINT_AT, CHECKPOINT_BYTES, COUNT_AT, PAYMENT_BYTES, END_BYTES = 32, 64, 96, 116, 4
-MAGIC, MAGIC_WITHOUT_CHECKSUM, CHECKSUM_BYTES = b"tutti/b2", b"tutti/b1", 32
 NOTE = bytes.fromhex("fffffffe")
 POISON_LETTERS = {"abort": ord("a"), "loop": ord("l")}
 LOWEST_BYTE_OF = {"amount": 15, "nonce": 19, "signature": 115}
-
-
-def without_checksum(body: bytes) -> bytes:
-    """The same batch in the form whose bytes can be changed."""
-    return MAGIC_WITHOUT_CHECKSUM + body[len(MAGIC) : -CHECKSUM_BYTES] if body.startswith(MAGIC) else body
 
 
 @dataclass

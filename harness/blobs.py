@@ -9,6 +9,7 @@ import struct
 from pathlib import Path
 
 import record
+from checksums import without_checksum
 
 ORDER = 0x73EDA753299D7D483339D80809A1D80553BDA402FFFE5BFEFFFFFFFF00000001  # Of BLS12-381's scalar field.
 POINT_BYTES = 32
@@ -37,7 +38,7 @@ class Stranger:
         for place, body in enumerate(bodies):
             for suffix in ("blobs", "blobs.json"):
                 (self.folder / f"next-batch.{suffix}").rename(self.folder / f"{place}.{suffix}")
-            self.places["0x" + body[-POINT_BYTES - 36 : -POINT_BYTES - 4].hex()] = place
+            self.places["0x" + without_checksum(body)[-POINT_BYTES - 36 : -POINT_BYTES - 4].hex()] = place
             yield body
 
     def follow(self, queue_record):

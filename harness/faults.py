@@ -25,6 +25,7 @@ import queues
 import strangers
 import streams
 import trials
+from checksums import without_checksum
 from clients import RECOVERY_S_MAX, REWIND
 from cluster import frozen, kill, names, start
 
@@ -510,7 +511,7 @@ def flip_point(dealer):
     """A bit flips in the leader's copies of a saved batch's point. The circuit takes any point, so no witness shows it."""
     inkwell = Dealer(dealer.cluster, dealer.cluster.tenants["inkwell"], dealer.random)
     inkwell.name = dealer.name
-    bad_bits.in_leader(held_batch, inkwell, lambda batch: [len(batch.body) - blobs.POINT_BYTES])
+    bad_bits.in_leader(held_batch, inkwell, lambda batch: [len(without_checksum(batch.body)) - blobs.POINT_BYTES])
 
 
 def cut_off_while_waiting(choose, dealer, timed=False):
