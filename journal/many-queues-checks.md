@@ -36,7 +36,7 @@ The numbers are those of [the promises](../docs/concepts/promises.md).
 | 25: stored data | Folders of `7d0ced82` on etcd, and of `2e430442` with a folder and with members. Each had four queues, one of them removed, a failure, and six waiting batches | Held, with the generator's state |
 | 25: the packer's state | States of `payments` and of `rollup` from `2e430442`: 94 kills after a save had begun, some beside a reader, and 500 damaged pages | Held. No false alarm and no wrong batch. With the one page put back, each file was whole. Damage to a header was harmless or refused |
 | Long polls | Odd parameters, a foreign or removed token, a removed queue, and each coordinator paused or cut off | Held. A follower was at most 0.8 s late |
-| All that the harness checks | Seeds 90312 to 90314, with a folder, sizes, queues, open uploads and churn: over 120 faults. Sixteen trials of lost disks, from 93000 | Held. The seed 90311 survived 50 faults of 52 and met the bad bit, and its record was not judged in full |
+| All that the harness checks | Seeds 90312 to 90314, with a folder, sizes, queues, open uploads and churn: over 120 faults. Sixteen trials of lost disks, from 93000 | Held. With the seed 90311, in 52 faults, each violation came from the top bit or from the crashed audit |
 | `tutti size --cadence` | Eleven odd values | A forecast, or a clear error |
 
 **Not decided:** a zone with long round trips, since the host's kernel could not delay packets; forwarded replies at the target's size; and a restore under a standby that holds replies.
