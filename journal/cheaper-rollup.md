@@ -2,7 +2,7 @@
 
 *2027-01-10.*
 
-**Three changes make a full batch 1.04 to 1.07 times cheaper with IFMA. The aim was 1.10 to 1.15, and is missed.** Without IFMA our runs could not show a gain.
+**Three changes make a full batch 1.04 to 1.07 times cheaper with IFMA. The aim was 1.10 to 1.15, and is missed.** Without IFMA the gain is 1.05 times, on a quiet machine. The new adder needs IFMA, and has been timed only on a busy one.
 
 ## The problem
 [With a zone gone the cores are 98% busy](where-the-time-goes.md), so the slowest wait follows the CPU that a batch takes.
@@ -44,7 +44,21 @@ With IFMA and in the same way, 3,000 payments in 2^18 rows went from 162, 147 an
 A batch that is a tenth full still costs 16%.
 
 With AVX2, tasks whose code had not changed varied by a quarter between runs, so those rows resolve no 3%. Within a run, a hash slice's wires fell from between 1.8 and 2.0 MSMs to between 1.6 and 1.8.
-Those runs reached their time limit before they came to `random`, so **`random` was not timed.** It has the faster adder, and pays for the search for equal values.
+Those runs reached their time limit before they came to `random`, so **`random` has not been timed with IFMA.** It has the faster adder there, and pays for the search for equal values.
+
+**On a quiet machine without IFMA,** a virtual AMD EPYC of 32 cores, `2e430442` and `6de74539` took three turns each. The first command had twelve cores, and three copies of the second had one more core each.
+
+    cargo run --release -p tutti-prover --example batch_cost -- --rollup --rows-log2 18 --sizes 12
+    cargo run --release -p tutti-prover --example share -- random 18 --bls
+
+| | `2e430442` | `6de74539` | Times less, by the medians |
+|---|---|---|---|
+| `rollup`: CPU-seconds for 49,152 payments | 8,665, 8,503, 8,518 | 8,244, 8,100, 7,980 | 1.05 |
+| Of those, after the seal | 5,457, 5,364, 5,381 | 5,247, 5,171, 5,100 | 1.04 |
+| `random`: a slice's wall time in s, as the median and the range of nine medians of three | 7.67; 7.51 to 7.88 | 7.69; 7.60 to 7.88 | 1.00 |
+
+So the search for equal values costs `random` nothing that these runs resolve. The new adder does not run on that machine, so `rollup` gains from the equal values and the fewer rows.
+The later `batch_cost` adds up each task's median, where the earlier took the median slice, which may flatter the gain a little.
 
 **Memory.** One worker proved a 72nd of the target's slices, in the least budget that `tutti size` names for the target. With `payments` at `7d0ced82` it peaked at 2,717 MiB, and with `rollup` at `2e430442` at 1,706 MiB.
 Eight executors added 250 and 270 MiB. The search for equal values borrows three columns, within the seven that a task is budgeted.

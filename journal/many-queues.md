@@ -24,17 +24,27 @@ They changed the leader, for four reasons, each of which hid the next.
 | Every async thread blocked on the leader's lock, so even `/healthz` took 0.6 s | Tasks wait their turn without blocking a thread |
 | A heartbeat seems to have waited behind the bodies for a new connection | Heartbeats have connections of their own |
 
-Before, 88 of 199 were saved in one run. Now no run has refused any. These are with three coordinators, on a host of 32 cores whose load was about 250. No quiet host has been tried.
+Before, 88 of 199 were saved in one run. Now no run has refused any. These are with three coordinators, on a host of 32 cores whose load was about 250.
 
 | The last id of 200, and changes of leader | Sent to the leader | Spread over the three |
 |---|---|---|
 | With a folder, four bursts each | 0.8 to 1.9 s, none | 1.1 to 1.8 s and none, but **once 4.9 s, with changes** |
 | With three members, two bursts each | 1.7 and 2.6 s, none | **4.9 and 6.3 s, three each** |
 
-So the aim of 2 s is missed with members and with a spread burst, and the cause is not known. A spread burst begins with a stall of 0.3 to 0.6 s, which is where to look.
+So on that host the aim of 2 s is missed with members and with a spread burst, and the cause is not known. A spread burst begins with a stall of 0.3 to 0.6 s, which is where to look.
 A profile of the leader is flat, at 8 ms a save. About a tenth of that is probably scans of the waiting batches, such as `State::waits_on`.
 
-With 128 real workers and the leader on a seventh of a core, all of 199 were saved in under 2 s. But 2 to 3 of about 130 calls of `/readyz` failed while they were proven.
+**On a quiet machine the aim is met: all 24 bursts were saved whole within 1.2 s, with no change of leader.** That was `6de74539`, on a virtual AMD EPYC of 32 cores, in three runs of
+`bench/many_queues.py --queues 200 --bursts 2 --followers 0`. The same with `--members 3` ran beside it, and each had 16 cores.
+
+| The last id of 200, in s | Sent to the leader | Spread over the three |
+|---|---|---|
+| With a folder | 0.41, 0.48, 0.51, 0.49, 0.47, 0.45 | 0.53, 0.54, 0.52, 0.61, 0.53, 0.52 |
+| With three members | 0.76, 0.62, 1.20, 0.82, 0.96, 0.66 | 0.63, 0.85, 0.88, 0.95, 0.71, 0.89 |
+
+A lone save took 14 to 19 ms with either.
+
+On the busy host, with 128 real workers and the leader on a seventh of a core, all of 199 were saved in under 2 s. But 2 to 3 of about 130 calls of `/readyz` failed while they were proven.
 
 ## Memory
 
@@ -65,6 +75,16 @@ Each is the median of one run, at a load of 150 to 290. So differences of two ti
 | The leader's CPU time for that batch | 1.04 s | 1.36 s |
 
 The noise hides whether that wait stays within a tenth, and `/metrics` was not read meanwhile. Beside 1,000 idle followers of 100 queues, a save took 36 ms, against 33.
+
+**On the quiet machine, the idle queues add nothing to that wait.** `tutti-hollow --workers 1000 --slices 4096 --trials 5 --threads 8` ran three times on 16 cores, and on the other 16
+with `--idle-queues 999 --read-status`. Each figure is a run's median. The arithmetic takes 0.61 s, and about ten statuses were read during a batch.
+
+| | One queue | 1,000 queues |
+|---|---|---|
+| The wait, in s | 0.97, 0.93, 0.94 | 0.95, 0.95, 0.93 |
+| The worst of all 15 waits | 1.00 | 0.96 |
+| The leader's CPU-seconds | 1.98, 1.93, 1.90 | 2.06, 2.09, 1.89 |
+| The leader's peak, in MiB | 148, 145, 147 | 159, 159, 162 |
 
 ## What still follows the count of queues
 
