@@ -82,20 +82,20 @@ Only writes lose their answers, or have a death after them. A repair meets damag
 
 ## The long run
 
-**The aim of 200,000 new seeds was missed: 16,000 were run,** from 300,000, at commit `956b1a57`. A run takes about 0.14 s of a busy machine's core, so 200,000 take eight hours
+**About 204,000 new seeds have been run, of which 165,000 at one commit.** The first 16,000 ran from 300,000, at commit `956b1a57`. A run takes about 0.14 s of a busy machine's core, so 200,000 take eight hours
 of one core. The profile is flat: no function has 5%.
 
 Those runs confirmed 433,070 batches, 90,299 terms, 12,949 repairs, 7,890 restores, 20,689 `Found` and 5,315 `Mirrors`. One failed, by the referee's mistake: seed 315787
 wanted the slots freed of a pack that a restore had left not yet due. It passes since that was put right.
 
 Two later runs, from 400,000 and from 500,000, were stopped before their ends, and each had passed at least 10,400 seeds. They found [three bugs](checks.md#the-second-check), all in commands.
-So the rest of the 200,000 is worth running. The second had `ledger mend` among its faults. After the fixes, the 2,000 from 600,000 passed.
+The second had `ledger mend` among its faults. After the fixes, the 2,000 from 600,000 passed.
 
-A run from 700,000 met two documented limits that the referee did not know. Neither lost anything, and each now has a script that ends with the operator's cure.
+The 165,000 from 700,000 ran at `c2d6c03b`, before the changes for many queues and for full links. Nine failed, and eight of those met two documented limits that the referee did not know. Neither lost anything, and each now has a script that ends with the operator's cure.
 
 | Seeds | What happened | The referee now |
 |---|---|---|
-| 718965, 758348, 790226, 790747, 796105, 813175 | Both groups went back, and the one disk that still had an old pack had it damaged. The restore went on past that pack, so no copy could become whole | Puts that file back, as the manual says, but only if no store had it sound at the loss |
+| 718965, 758348, 790226, 790747, 796105, 813175, 851118 | Both groups went back, and the one disk that still had an old pack had it damaged. The restore went on past that pack, so no copy could become whole | Puts that file back, as the manual says, but only if no store had it sound at the loss |
 | 729791 | Repairs built on an entry that no mirror had yet. The archive then lost that entry and the `Gap`s that repeated it, and the ledger [halted at the hole](README.md#where-it-halts-though-another-mode-might-go-on) | Allows a halt that names a slot which the archive lost singly, before any mirror had it. The restore must still keep all that anybody had heard of |
 
 Seed 781259 was the referee's too. A read stalled for seconds, and found a later batch's key in the cache, but not that batch's outcome, which came later still. The answer was true

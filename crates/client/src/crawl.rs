@@ -33,14 +33,17 @@ impl Client {
                 continue;
             }
             let period = began.elapsed();
-            let passes = async |bytes: usize, part: f64| {
-                let time_max = period.mul_f64(bytes as f64 / sent as f64 * part);
+            let uploads_time = |bytes: usize| period.mul_f64(bytes as f64 / sent as f64);
+            let passes = async |bytes: usize, time_max: Duration| {
                 let trial = self.http_request(other, request, Method::POST, "v1/trial").body(vec![0; bytes]);
                 self.headers_of(trial.timeout(time_max)).await.is_some()
             };
-            // The first also pays for a connection and its slow start, so it need only keep up with the upload.
-            let first_bytes = TRIAL_BYTES.min(sent / FIRST_TRIAL_PART);
-            if passes(first_bytes, 1.0).await && passes(TRIAL_BYTES, 1.0 / SPEED_UP_MIN).await {
+            // An empty trial opens the connection. It also times the round trips, which a small one may take beyond the upload's time.
+            let (asked_at, first_bytes) = (Instant::now(), TRIAL_BYTES.min(sent / FIRST_TRIAL_PART));
+            if passes(0, period).await
+                && passes(first_bytes, uploads_time(first_bytes) + asked_at.elapsed()).await
+                && passes(TRIAL_BYTES, uploads_time(TRIAL_BYTES).div_f64(SPEED_UP_MIN)).await
+            {
                 request.ask_next(Some(other));
                 return;
             }

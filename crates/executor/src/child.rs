@@ -194,7 +194,9 @@ fn answer<F: PrimeField>(
             Ok(Answer { values, ..reply.into() })
         }
         Question::Check { slice, batch } => {
-            let public_inputs = batch.public_values().ok_or_else(|| unavailable("a public input is not reduced"))?;
+            // Only a bad bit does this. The leader compares an invalid batch with the ledger's copy, and so finds that bit.
+            let not_reduced = || Failure::Invalid("a public input is not reduced".into());
+            let public_inputs = batch.public_values().ok_or_else(not_reduced)?;
             let checked = match slice {
                 Some(slice) => check_slice(circuit, slice, &batch.inputs[0], &public_inputs).map(drop),
                 None => check(circuit, &Split { public_inputs, inputs: batch.inputs }),

@@ -84,7 +84,7 @@ async fn batch_json(call @ Call { node, queue, .. }: &Call) -> Answer<Bytes> {
 }
 
 fn wait_of(call: &Call) -> Answer<Duration> {
-    Duration::try_from_secs_f64(call.query::<Wait>()?.wait.min(WAIT_S_MAX))
+    Duration::try_from_secs_f64(call.query::<Wait>()?.wait.clamp(f64::MIN, WAIT_S_MAX))
         .map_err(|_| Problem::bad_request("wait is a number of seconds, and not negative"))
 }
 

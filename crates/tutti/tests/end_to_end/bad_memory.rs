@@ -34,10 +34,19 @@ fn flip_where(cluster: &Cluster, node: &str, bytes: &[u8], is_chosen: impl Fn(&[
 
 /// Flips the lowest bit of the middle byte of `bytes`, wherever a process's memory holds them, and counts those places.
 fn flip_in_process(pid: u32, bytes: &[u8], is_chosen: impl Fn(&[u8]) -> bool) -> anyhow::Result<usize> {
+    flip_bit_in_process(pid, bytes, (bytes.len() / 2, 1), is_chosen)
+}
+
+/// The same, for the bit of this mask in the byte at this index.
+fn flip_bit_in_process(
+    pid: u32,
+    bytes: &[u8],
+    (index, mask): (usize, u8),
+    is_chosen: impl Fn(&[u8]) -> bool,
+) -> anyhow::Result<usize> {
     let process = Pid::from_raw(pid as i32).unwrap();
     tutti_testing::pause(pid);
     let memory = std::fs::File::options().read(true).write(true).open(format!("/proc/{pid}/mem"))?;
-    let middle = bytes.len() / 2;
     let mut copies = 0;
     for map in Process::new(pid as i32)?.smaps()? {
         let (start, end) = map.address;
@@ -47,7 +56,7 @@ fn flip_in_process(pid: u32, bytes: &[u8], is_chosen: impl Fn(&[u8]) -> bool) ->
         let mut held = vec![0; (end - start) as usize];
         if memory.read_exact_at(&mut held, start).is_ok() {
             for at in memchr::memmem::find_iter(&held, bytes).filter(|&at| is_chosen(&held[..at])) {
-                memory.write_all_at(&[bytes[middle] ^ 1], start + (at + middle) as u64)?;
+                memory.write_all_at(&[bytes[index] ^ mask], start + (at + index) as u64)?;
                 copies += 1;
             }
         }
@@ -66,6 +75,22 @@ async fn a_bad_bit_in_a_batch_does_not_fail_it() {
     let id = cluster.submit(1).await;
     let batch = without_checksum(&std::fs::read(cluster.dir().join("batch")).unwrap());
     flip_in_leader(&cluster, &batch[batch.len() - 64..]).await;
+    cluster.names("worker").iter().for_each(|worker| cluster.restart(worker, &[]));
+    cluster.proof(id).await;
+}
+
+#[tokio::test]
+async fn a_bad_bit_that_takes_a_public_input_out_of_its_field_holds_no_batch() {
+    let flags = "--circuit payments --slices 2 --rows-log2 15 --workers 2 --coordinators 3";
+    let mut cluster = Cluster::start(&format!("{flags} {ALWAYS_ADMIT}")).await;
+    for worker in cluster.names("worker") {
+        cluster.end(&worker, Signal::KILL).await;
+    }
+    let id = cluster.submit(1).await;
+    let batch = without_checksum(&std::fs::read(cluster.dir().join("batch")).unwrap());
+    let leader = cluster.pid(&cluster.client.status().await.unwrap().leader);
+    // The batch ends with its last public input, and four bytes more.
+    assert!(flip_bit_in_process(leader, &batch[batch.len() - 36..][..32], (0, 0x80), |_| true).unwrap() > 0);
     cluster.names("worker").iter().for_each(|worker| cluster.restart(worker, &[]));
     cluster.proof(id).await;
 }

@@ -106,3 +106,12 @@ async fn keys_that_no_worker_has_the_memory_for_are_refused_with_that_advice() {
     let is_same = async || cluster.log("worker-0").contains(&format!("needs --memory {advice} or more"));
     eventually("the worker asks for as much", is_same).await;
 }
+
+#[tokio::test]
+async fn a_wait_that_is_no_length_of_time_is_refused() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    for wait in ["nan", "-1", "-inf"] {
+        let asked = cluster.request("coordinator-0", "GET", &format!("/v1/outcomes?wait={wait}")).send();
+        assert_eq!(asked.await.unwrap().status(), 400, "{wait}");
+    }
+}
