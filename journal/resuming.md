@@ -75,7 +75,8 @@ a first one that has kept up with the upload, and that has a sixteenth of the up
 | 3 | 19.0 and 18.8 s; 1.25 bodies each | 16.2 and 16.5 s; 1.06 and 1.09 | 16.0 s; 1.05 |
 | 5 | 35.1 s; 1.38 | 26.9 s; 1.06 | not run |
 
-The price is that the first trial has 62 ms, so with longer round trips only a later period's can pass.
+At first that small trial had only 62 ms, so a client that was 80 ms away never left a crawling coordinator: 16 MiB took 36 s, and not 5. An empty trial now opens the connection, and
+the small one may take that trial's time too. The far client then took 5 to 7 s, and a slow client sent 1.1 bodies. No test forces either case, since both depend on a real socket's buffers.
 
 ## The job is new
 
