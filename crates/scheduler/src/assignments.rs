@@ -93,12 +93,19 @@ impl Share {
     }
 }
 
+/// The workers that have, or have had, runs of one batch.
+#[derive(Debug, Default)]
+struct Crew {
+    all: BTreeSet<WorkerId>,
+    by_slice: FxHashMap<SliceId, Vec<WorkerId>>,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Assignments {
     /// By worker, the most urgent first.
     shares: Vec<Vec<Share>>,
     /// By batch: its place among all, and the workers that have a share of it.
-    batches: FxHashMap<JobId, (u32, BTreeSet<WorkerId>)>,
+    batches: FxHashMap<JobId, (u32, Crew)>,
     /// The workers that have been given a share since they were last told of their batches.
     with_new_batches: Vec<WorkerId>,
     /// The workers that have a changed run.
@@ -117,7 +124,12 @@ impl Assignments {
 
     /// The workers that have, or have had, runs of a batch, in order.
     pub fn workers_of(&self, job: JobId) -> impl Iterator<Item = WorkerId> {
-        self.batches.get(&job).into_iter().flat_map(|(_, workers)| workers.iter().copied())
+        self.batches.get(&job).into_iter().flat_map(|(_, crew)| crew.all.iter().copied())
+    }
+
+    /// The workers that have, or have had, a run of one slice.
+    fn workers_of_slice(&self, id: RunId) -> &[WorkerId] {
+        self.batches.get(&id.job).and_then(|(_, crew)| crew.by_slice.get(&id.slice)).map_or(&[], Vec::as_slice)
     }
 
     /// A batch's place among all, the most urgent first.
@@ -174,7 +186,7 @@ impl Assignments {
 
     /// No longer asks any worker for these replies.
     pub fn take_from_all(&mut self, id: RunId, tasks: TaskSet) {
-        Vec::from_iter(self.workers_of(id.job)).into_iter().for_each(|worker| self.take(worker, id, tasks));
+        self.workers_of_slice(id).to_vec().into_iter().for_each(|worker| self.take(worker, id, tasks));
     }
 
     /// Has a worker send a reply again by itself, since the leader could not use the sum that it was in: now if the reply is
@@ -226,7 +238,7 @@ impl Assignments {
 
     /// Applies `change` to each run of a batch. Where `change` returns true, the run's worker is sent a new order.
     pub fn update_job(&mut self, job: JobId, mut change: impl FnMut(&mut Run) -> bool) {
-        for &worker in self.batches.get(&job).into_iter().flat_map(|(_, workers)| workers) {
+        for &worker in self.batches.get(&job).into_iter().flat_map(|(_, crew)| &crew.all) {
             for run in
                 share_mut(&mut self.shares, worker, job).into_iter().flat_map(|share| share.runs_mut().values_mut())
             {
@@ -298,17 +310,23 @@ impl Assignments {
     fn find_or_add(&mut self, worker: WorkerId, id: RunId, cause: Option<Cause>) -> &mut Run {
         self.shares.resize_with(self.shares.len().max(worker.index() + 1), Vec::new);
         let shares = &mut self.shares[worker.index()];
+        let (place, crew) = self.batches.entry(id.job).or_insert_with(|| (u32::MAX, Crew::default()));
         let share = match shares.iter().position(|share| share.job == id.job) {
             Some(index) => &mut shares[index],
             None => {
-                let &mut (place, ref mut workers) = self.batches.entry(id.job).or_insert((u32::MAX, BTreeSet::new()));
-                workers.insert(worker);
+                crew.all.insert(worker);
                 self.with_new_batches.push(worker);
-                let share = Share { job: id.job, place, runs: IndexMap::default(), cost: Cell::new(None) };
-                shares.insert_mut(shares.partition_point(|other| other.place <= place), share)
+                let share = Share { job: id.job, place: *place, runs: IndexMap::default(), cost: Cell::new(None) };
+                shares.insert_mut(shares.partition_point(|other| other.place <= *place), share)
             }
         };
-        share.runs_mut().entry(id.slice).or_insert(Run { id, cause, ..Run::default() })
+        share.runs_mut().entry(id.slice).or_insert_with(|| {
+            let workers = crew.by_slice.entry(id.slice).or_default();
+            if !workers.contains(&worker) {
+                workers.push(worker);
+            }
+            Run { id, cause, ..Run::default() }
+        })
     }
 
     fn share(&self, worker: WorkerId, job: JobId) -> Option<&Share> {
@@ -318,4 +336,24 @@ impl Assignments {
 
 fn share_mut(shares: &mut [Vec<Share>], worker: WorkerId, job: JobId) -> Option<&mut Share> {
     shares.get_mut(worker.index())?.iter_mut().find(|share| share.job == job)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A share forgets its cost whenever it is searched for a run to change.
+    #[test]
+    fn a_reply_is_taken_from_its_slices_workers_and_no_other_is_searched() {
+        let (mut table, job, task) = (Assignments::default(), JobId(1), TaskSet::from(TaskId(1)));
+        for (worker, slice) in [(0, 0), (1, 0), (2, 1)] {
+            table.give(WorkerId(worker), RunId { job, slice }, task, None);
+        }
+        table.follow_order(&[job]);
+        let share_cost = |table: &Assignments, cost| table.share(WorkerId(2), job).unwrap().cost(|_| cost);
+        share_cost(&table, 1.0);
+        table.take_from_all(RunId { job, slice: 0 }, task);
+        assert_eq!([0, 1, 2].map(|id| table.share(WorkerId(id), job).unwrap().is_wanted()), [false, false, true]);
+        assert_eq!(share_cost(&table, 2.0), 1.0);
+    }
 }

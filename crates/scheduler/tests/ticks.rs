@@ -4,9 +4,11 @@ use crate::common;
 
 use std::time::Duration;
 
+use tutti_protocol::JobId;
 use tutti_scheduler::{Action, Event, Note};
 
 use crate::common::churn::Churn;
+use crate::common::fleet::{Fleet, right};
 
 const MILLISECOND: Duration = Duration::from_millis(1);
 
@@ -69,4 +71,20 @@ fn a_probe_is_timed_only_from_when_it_left_until_the_links_were_last_read() {
             assert_eq!(is_silent, due > limit);
         }
     }
+}
+
+/// One worker has done its part in the round. The other's last report may be in the inbox, behind which the tick waits.
+#[test]
+fn a_plan_that_overtakes_unread_reports_takes_no_task_from_a_worker() {
+    let has_stand_in = |fleet: &Fleet| fleet.actions.iter().any(|it| matches!(it, Action::Note(Note::StandIn { .. })));
+    let mut fleet = Fleet::new(2, 2, JobId(1));
+    fleet.run(20 * MILLISECOND, |_, work| right(work));
+    fleet.stalled = vec![1];
+    fleet.run(10 * MILLISECOND, |_, work| right(work));
+
+    fleet.now += 500 * MILLISECOND;
+    common::upload(JobId(2), vec![Default::default(); 2]).into_iter().for_each(|event| fleet.handle(event));
+    assert!(!has_stand_in(&fleet));
+    fleet.run(200 * MILLISECOND, |_, work| right(work));
+    assert!(has_stand_in(&fleet), "the leader has caught up, and the worker is really late");
 }

@@ -67,6 +67,12 @@ impl Scheduler {
         }
     }
 
+    /// Whether reports have lain unread for longer than a gap between ticks. A tick waits until all that came before it
+    /// has been read, but a plan that follows a new round does not.
+    pub(super) fn has_unread_reports(&self) -> bool {
+        self.now > self.ticked_at && self.now > self.next_tick() + self.tick_gap()
+    }
+
     pub(super) fn on_tick(&mut self) {
         let now = self.now;
         // What has arrived since the tick was due may lie unread. A long delay is discounted, and a short one left out.
