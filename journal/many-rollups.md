@@ -119,9 +119,25 @@ A slice costs the leader 0.2 ms, a third of it on the scheduler's thread, and 20
 
 At a load of 64, with 12 threads for the fleet, a lone batch of 4,096 slices on 1,000 workers waited 1.25 s, and 1.35 s beside those idle queues: 8% more, from one run of five trials each.
 
-**The provider's whole load stalls the real leader.** `--workers 1000 --slices 10304 --small-queues 44 --idle-queues 76 --msm-ms 180 --body-mb 250` did not end in 120 s, before these changes or after, nor in 50 s at a load of 64, where the leader took 46 s of CPU.
-Without the large body, one trial took 6.6 s, with 1.3 s on the scheduler's thread and 11.9 s in the whole leader, and the next had not ended after about 20 s. The simulator does not show this.
-A profile of the stall is led by the search for the worker that a moved task's late reply is to be taken from, and then by forecasts. So it is probably a storm of moves, begun by workers that a busy host makes late.
-[A patch](attempts/holders-first.patch) for `6f6fccff` skips that search for a duplicate, and tries the holders first. It should have changed no order, but it changed a run of `slots`, and why was not traced.
+**The provider's whole load stalled the real leader.** `--threads 12 --workers 1000 --slices 10304 --small-queues 44 --idle-queues 76 --msm-ms 180` did not end in 60 s, nor in 120 s with `--body-mb 250`.
+The hollow fleet was not at fault: in the stall it used a tenth of a core, and the scheduler's thread nearly a whole one.
+
+A tick waits behind the reports that came before it. But each new round of any batch also plans every batch that is due, and that plan takes the lock ahead of the inbox. With 45 batches, such plans made over 99% of the moves.
+They took a worker with unread reports for late, and one whose reports had just been read for free. Each move brought late replies, and each of those searched all the batch's workers, which put the leader further behind. One tick waited for 6 s.
+
+Two changes were made. A plan makes no move of choice while the tick is overdue by more than its gap. And the table of assignments knows each slice's workers, so a late reply needs no search.
+Each cell has two trials, at a load of 120 to 160 and the lowest priority, so the waits are rough. The arithmetic alone takes 4.3 s.
+
+| | Wait, s | Moves to a stand-in | Scheduler's thread, s | Whole leader, s |
+|---|---|---|---|---|
+| Before | no end in 20 s, nor in 60 s | | | 44 in 60 s |
+| Only no search | 15.0, 12.2 | 46,059, 31,894 | 3.1, 2.3 | 25.0, 19.9 |
+| Only no moves while reports lie unread | 10.0, 10.4 | 1,715, 709 | 1.4, 1.3 | 9.4, 8.8 |
+| **Both** | 8.2, 7.8 | 1,390, 1,422 | 1.5, 1.4 | 10.5, 10.7 |
+| Both, with `--body-mb 250`, whose saving took 7 to 8 s | 9.8, 13.5 | 909, 774 | 1.8, 1.7 | 14.9, 14.5 |
+
+The leader still falls behind on that host: ticks came up to 1.1 s late, and 3.4 s with the large body. Meanwhile only ticks relieve a worker that is really slow. New rounds' plans, about 150,000 forecasts a trial, are the first thing to cut.
+
+An earlier try at skipping the search changed a run of `slots`, though it should have changed no order. The likely reason is that the search also cleared every share's cached cost.
 
 **The next limit is each batch's fixed cost outside the scheduler:** about 35 ms in a queue's first batch, most likely in the combiner. A thousand batches at once would take 35 core-seconds. After that come many sets of keys, since each new set sends the whole list to every worker, and many SRSs, each of which has a placement as wide as the fleet.
