@@ -118,6 +118,7 @@ Two first tries failed. A batch that had yielded still counted as pressing, whic
 A slice costs the leader 0.2 ms, a third of it on the scheduler's thread, and 20 KiB. A worker costs 20 KiB too. At that rate the provider's 14,000 slices take the scheduler's thread about 1 s a slot. Plans for a new round run on other threads, and are not in that column.
 
 At a load of 64, with 12 threads for the fleet, a lone batch of 4,096 slices on 1,000 workers waited 1.25 s, and 1.35 s beside those idle queues: 8% more, from one run of five trials each.
+On [a quiet machine](many-queues.md#timings), in three runs, that batch waited 0.93 to 0.97 s alone, and 0.93 to 0.95 s beside them.
 
 **The provider's whole load stalled the real leader.** `--threads 12 --workers 1000 --slices 10304 --small-queues 44 --idle-queues 76 --msm-ms 180` did not end in 60 s, nor in 120 s with `--body-mb 250`.
 The hollow fleet was not at fault: in the stall it used a tenth of a core, and the scheduler's thread nearly a whole one.

@@ -73,18 +73,26 @@ fn a_probe_is_timed_only_from_when_it_left_until_the_links_were_last_read() {
     }
 }
 
-/// One worker has done its part in the round. The other's last report may be in the inbox, behind which the tick waits.
+/// One worker has just reported its last task. The other's report may be in the inbox, behind which the tick waits.
 #[test]
 fn a_plan_that_overtakes_unread_reports_takes_no_task_from_a_worker() {
     let has_stand_in = |fleet: &Fleet| fleet.actions.iter().any(|it| matches!(it, Action::Note(Note::StandIn { .. })));
     let mut fleet = Fleet::new(2, 2, JobId(1));
-    fleet.run(20 * MILLISECOND, |_, work| right(work));
+    let mut tasks_done = 0;
+    while tasks_done < 4 {
+        fleet.run(10 * MILLISECOND, |_, work| {
+            tasks_done += 1;
+            right(work)
+        });
+    }
     fleet.stalled = vec![1];
     fleet.run(10 * MILLISECOND, |_, work| right(work));
+    assert!(!has_stand_in(&fleet));
 
     fleet.now += 500 * MILLISECOND;
+    fleet.finish_task(0);
     common::upload(JobId(2), vec![Default::default(); 2]).into_iter().for_each(|event| fleet.handle(event));
-    assert!(!has_stand_in(&fleet));
+    assert!(!has_stand_in(&fleet), "a task has moved, though reports may lie unread");
     fleet.run(200 * MILLISECOND, |_, work| right(work));
     assert!(has_stand_in(&fleet), "the leader has caught up, and the worker is really late");
 }

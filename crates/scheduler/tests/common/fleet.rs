@@ -144,6 +144,13 @@ impl Fleet {
         }
     }
 
+    /// A worker does its next task rightly, with no tick after it.
+    pub fn finish_task(&mut self, worker: usize) {
+        let work = self.agendas[worker].next_work().expect("the worker has a task");
+        let result = right(&work);
+        self.finish(worker, work, result);
+    }
+
     pub fn handle(&mut self, event: Event) {
         self.events.push_back(event);
         while let Some(event) = self.events.pop_front() {
