@@ -139,6 +139,7 @@ Each cell has two trials, at a load of 120 to 160 and the lowest priority, so th
 
 The leader still falls behind on that host: ticks came up to 1.1 s late, and 3.4 s with the large body. Meanwhile only ticks relieve a worker that is really slow. New rounds' plans, about 150,000 forecasts a trial, are the first thing to cut.
 
+The target (`slots --faults zone --from 2000 --seeds 20`) is no worse: 7.95, 8.87 before, and 7.95, 8.51 after.
 An earlier try at skipping the search changed a run of `slots`, though it should have changed no order. The likely reason is that the search also cleared every share's cached cost.
 
 **The next limit is each batch's fixed cost outside the scheduler:** about 35 ms in a queue's first batch, most likely in the combiner. A thousand batches at once would take 35 core-seconds. After that come many sets of keys, since each new set sends the whole list to every worker, and many SRSs, each of which has a placement as wide as the fleet.
