@@ -5,4 +5,4 @@ pub const RELEASE: &str = env!("CARGO_PKG_VERSION");
 
 /// The version of the protocol between nodes, which both ends of a link must share. It covers the messages of workers, the
 /// tasks, and the bytes of a slice's input, challenges and replies.
-pub const PROTOCOL_VERSION: u32 = 8;
+pub const PROTOCOL_VERSION: u32 = 9;

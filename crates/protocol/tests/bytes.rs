@@ -28,7 +28,7 @@ fn tasks() -> TaskSet {
 
 #[test]
 fn the_version_and_the_hello() {
-    assert_eq!(PROTOCOL_VERSION, 8);
+    assert_eq!(PROTOCOL_VERSION, 9);
     let hello = Hello {
         name: "w".into(),
         host: "h".into(),
