@@ -4,6 +4,9 @@
 
 **Three changes make a full batch 1.04 to 1.07 times cheaper with IFMA. The aim was 1.10 to 1.15, and is missed.** Without IFMA the gain is 1.05 times, on a quiet machine. The new adder needs IFMA, and has been timed only on a busy one.
 
+**The third change, a sign-up's shared hash, was then taken back,** so today's gain is about 1.5% less than the figures here. That change altered the circuit's rows, so a cluster whose `rollup` keys were made at `2e430442` no longer started,
+and stored keys must open in every later version. Keeping both layouts would be a second mode of the circuit, which 1.5% does not pay for. [The patch](attempts/sign-up-shares-a-hash.patch) is of `9d823bbc`, and can go with the next change of rows that does pay.
+
 ## The problem
 [With a zone gone the cores are 98% busy](where-the-time-goes.md), so the slowest wait follows the CPU that a batch takes.
 

@@ -1,4 +1,4 @@
-//! Contracts hold the verifying keys of `payments`, so none may change. A circuit's digest covers all that they commit to.
+//! Contracts hold the verifying keys of `payments` and of `rollup`, so none may change. A circuit's digest covers all that they commit to.
 
 use tutti_circuit::batch::to_word;
 use tutti_circuit::{Circuit, digest};
@@ -94,4 +94,23 @@ fn the_witnesses_are_as_they_were() {
         hasher.finalize().to_hex()[..16].to_owned()
     });
     assert_eq!(circuits, ["041d54e75d3d7e25", "bba74437538c8e88", "ac60e1d2ce8cf957", "a6a773f9ff26346b"]);
+}
+
+/// These are from the manifests of keys that an earlier build made, but for `chain_id`, which `rollup` does not read.
+#[test]
+fn the_keys_of_rollup_are_as_they_were() {
+    let manifests = [
+        (
+            r#"{"blobs":true,"capacity":4,"cut":{"branch_log2":1,"entries_log2":1,"height":23},"hash_slices":1,"per_slice":4,"rows_log2":16,"slices":16,"chain_id":0}"#,
+            "3fcc5162bd84b4e8f72516b2ebf9bd0c",
+        ),
+        (
+            r#"{"blobs":true,"capacity":300,"cut":{"branch_log2":8,"entries_log2":8,"height":16},"hash_slices":1,"per_slice":20,"rows_log2":17,"sizes":3,"slices":128,"chain_id":0}"#,
+            "ab8bb70aee8604d9320d8e1cfd6bf404",
+        ),
+    ];
+    for (params, pinned) in manifests {
+        let circuit = tutti_payments::Rollup::new(serde_json::from_str(params).unwrap()).unwrap();
+        assert_eq!(hex::encode(&digest(&circuit).unwrap()[..16]), pinned, "{params}");
+    }
 }

@@ -58,19 +58,12 @@ pub struct Claim {
 /// Gives the chain after the pair, and each signature's [`SHARED`] values. Outside the circuit, the chain goes on by
 /// `compress(chain, signed.challenge())`.
 pub fn pair(builder: &mut Builder<Fr>, chain: Variable, claims: [Claim; 2]) -> (Variable, [[Variable; SHARED]; 2]) {
-    let points = builder.labelled("challenge", |builder| claims.map(|it| (it, hash::gadget(builder, it.r8, it.key))));
-    pair_of_hashed(builder, chain, points)
-}
-
-/// As [`pair`], if the caller has rows that make `H(r8, key)` for each claim.
-pub(crate) fn pair_of_hashed(
-    builder: &mut Builder<Fr>,
-    chain: Variable,
-    hashed: [(Claim, Variable); 2],
-) -> (Variable, [[Variable; SHARED]; 2]) {
-    let claims = hashed.map(|(claim, _)| claim);
-    let challenges = builder
-        .labelled("challenge", |builder| hashed.map(|(claim, points)| hash::gadget(builder, points, claim.message)));
+    let challenges = builder.labelled("challenge", |builder| {
+        claims.map(|Claim { key, r8, message }| {
+            let points = hash::gadget(builder, r8, key);
+            hash::gadget(builder, points, message)
+        })
+    });
     let chain = builder.labelled("chain", |builder| challenges.iter().fold(chain, |c, &h| hash::gadget(builder, c, h)));
     let z = builder.labelled("z", |builder| split(builder, chain));
     let shared = array::from_fn(|k| {

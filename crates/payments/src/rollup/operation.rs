@@ -72,8 +72,7 @@ pub struct Operation {
     pub amount: u64,
     /// In tens of gwei. A request has none.
     pub fee: u32,
-    /// The sender's nonce before this operation. A request's is its number in the contract's queue, which only the
-    /// packer reads.
+    /// The sender's nonce before this operation. A request's is ignored.
     pub nonce: u32,
     /// The `x` of a sign-up's key. Any other operation's is ignored.
     pub key: Fr,

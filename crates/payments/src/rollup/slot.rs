@@ -48,7 +48,7 @@ pub(super) struct Inputs<T> {
     /// Those of the account that shares the sender's leaf.
     pub other_key: T,
     pub other_word: T,
-    /// The `x` of the signature's `R8`. A sign-up's must be that of `B8`.
+    /// The `x` of the signature's `R8`.
     pub r8: T,
     pub receiver_key_hash: T,
     /// That of the receiver's whole leaf, after the credit.
@@ -84,8 +84,7 @@ pub(super) fn pair_step(cut: Cut, time_bits: u32) -> (Step<Fr>, PairInputs) {
     let mut state = State { payments_hash, digest, time, fees };
     let [(first, first_claim, first_collected), (second, second_claim, second_collected)] =
         [(); 2].map(|()| slot(&mut builder, cut, time_bits, domain, &mut state));
-    let (chain, [first_shared, second_shared]) =
-        multipliers::pair_of_hashed(&mut builder, chain, [first_claim, second_claim]);
+    let (chain, [first_shared, second_shared]) = multipliers::pair(&mut builder, chain, [first_claim, second_claim]);
     // A port can be in only one cycle, so the domain leaves in a variable of its own.
     let domain = builder.labelled("domain", |builder| builder.compute(ZERO.qa(1), domain, UNUSED));
 
@@ -125,14 +124,14 @@ impl Kinds {
     }
 }
 
-/// Also gives the slot's claim with `H(r8, key)`, and what the slot shares with its collector.
+/// Also gives what the slot shares with its collector.
 fn slot(
     builder: &mut Builder<Fr>,
     cut: Cut,
     time_bits: u32,
     domain: Variable,
     state: &mut State,
-) -> (Inputs<Variable>, (Claim, Variable), Vec<Variable>) {
+) -> (Inputs<Variable>, Claim, Vec<Variable>) {
     let Kinds { bits: kinds @ [pays, withdraws, exits, _, signs_up], signed, enters, real } = Kinds::new(builder);
     let [key, other_key, r8, receiver_key_hash, receiver_word, is_last_nonce] = [(); 6].map(|()| builder.input());
     let amount = number(builder, "amount", (1 << AMOUNT_BITS) - 1);
@@ -152,12 +151,8 @@ fn slot(
     builder.labelled("a new key is not 0", |builder| builder.divide(ZERO.qm(1).qc(-1), new_key, signs_up));
 
     let mut legs = [(); 2].map(|()| Leg::new(builder, cut, time_bits));
-    let [is_odd, receiver_is_odd] = [legs[0].bits[0], legs[1].bits[0]];
-    // The sender's key, or that of the secret 1 for a request and for padding.
-    let signer =
-        builder.labelled("claim", |builder| builder.compute(ZERO.qm(1).qa(-base_key()).qk(base_key()), signed, key));
-    let (key_hashes, points) = hash_keys(builder, signs_up, is_odd, [key, other_key], [r8, signer]);
     let (debit, credit) = builder.labelled("leaves", |builder| {
+        let [is_odd, receiver_is_odd] = [legs[0].bits[0], legs[1].bits[0]];
         let more = two_to(ODD_SHIFT) - Fr::ONE;
         // `word` if the account is even, and otherwise 2^128 times that.
         let in_place = |builder: &mut Builder<Fr>, word, is_odd| builder.compute(ZERO.qa(1).qm(more), word, is_odd);
@@ -174,8 +169,15 @@ fn slot(
         let undone = in_place(builder, undone, is_odd);
         let undebited = builder.add(debited, undone);
 
-        let debit = [(key_hashes[0], undebited), (key_hashes[1], debited)];
-        let debit = debit.map(|(key_hash, word)| hash::gadget(builder, key_hash, word));
+        // A sign-up's old key is zero. Any other operation's is its new one.
+        let old_key = builder.sub(key, new_key);
+        let debit = [(old_key, undebited), (key, debited)].map(|(key, word)| {
+            let difference = builder.sub(other_key, key);
+            let swap = builder.mul(is_odd, difference);
+            let (even, odd) = (builder.add(key, swap), builder.sub(other_key, swap));
+            let key_hash = hash::gadget(builder, even, odd);
+            hash::gadget(builder, key_hash, word)
+        });
 
         // No credit can overflow, so the receiver's word is not taken apart.
         let gives = builder.add(pays, enters);
@@ -207,6 +209,8 @@ fn slot(
         let signed_nonce = builder.mul(signed, nonce);
         let with_nonce = builder.add_scaled(record, two_to(NONCE_SHIFT), signed_nonce);
         let message = builder.add_scaled(with_nonce, two_to(DOMAIN_SHIFT), domain);
+        // The sender's key, or that of the secret 1 for a request and for padding.
+        let signer = builder.compute(ZERO.qm(1).qa(-base_key()).qk(base_key()), signed, key);
         Claim { key: signer, r8, message }
     });
 
@@ -244,42 +248,7 @@ fn slot(
         receiver_word,
         legs,
     };
-    (inputs, (claim, points), collected)
-}
-
-/// The hash of the sender's leaf's keys before the operation and after it, and `H(r8, signer)`.
-///
-/// Those take two hashes, and not three. Only a sign-up changes a key, and its `r8` and its signer are constants.
-fn hash_keys(
-    builder: &mut Builder<Fr>,
-    signs_up: Variable,
-    is_odd: Variable,
-    [key, other_key]: [Variable; 2],
-    [r8, signer]: [Variable; 2],
-) -> ([Variable; 2], Variable) {
-    let new = builder.labelled("keys", |builder| {
-        let difference = builder.sub(other_key, key);
-        let swap = builder.mul(is_odd, difference);
-        let (even, odd) = (builder.add(key, swap), builder.sub(other_key, swap));
-        hash::gadget(builder, even, odd)
-    });
-    // `signs_up·(x − base_key)`.
-    let from_the_base = ZERO.qm(1).qa(-base_key());
-    builder.labelled("a sign-up's R8 is B8", |builder| builder.constrain(from_the_base, [signs_up, r8, UNUSED]));
-    let either = builder.labelled("the points or the old keys", |builder| {
-        let even = builder.mul(is_odd, other_key);
-        let odd = builder.sub(other_key, even);
-        let [left, right] = [(r8, even), (signer, odd)].map(|(point, old_key)| {
-            let change = builder.compute(from_the_base, signs_up, old_key);
-            builder.add(point, change)
-        });
-        hash::gadget(builder, left, right)
-    });
-    let old = builder.labelled("the old keys' hash", |builder| builder.select(signs_up, new, either));
-    let points = builder.labelled("the points' hash", |builder| {
-        builder.compute(ZERO.qb(1).qm(-1).qa(hash::compress(base_key(), base_key())), signs_up, either)
-    });
-    ([old, new], points)
+    (inputs, claim, collected)
 }
 
 impl Leg<Variable> {

@@ -148,8 +148,7 @@ impl Term {
         });
         builder.labelled("the step", |builder| {
             let numerators = each(count, |j| {
-                // `v` goes first, since its own rows have it on wire A. On wire B it would be one more term of an MSM.
-                let [plus, minus] = [(after(j), before[j]), (before[j], after(j))].map(|(a, b)| builder.mul(b.v, a.r));
+                let [plus, minus] = [(after(j), before[j]), (before[j], after(j))].map(|(a, b)| builder.mul(a.r, b.v));
                 builder.sub(plus, minus)
             });
             (0..count).for_each(|j| builder.constrain(Gate::ZERO.qm(1).qc(-1), [numerators[j], scales[j], digits[j]]));

@@ -222,14 +222,14 @@ fn an_input_that_is_changed_or_cut_short_never_makes_a_worker_panic() {
     }
 }
 
-/// A hash slice is so full that 30 more rows in a pair of slots would cost it a pair.
+/// A hash slice is so full that five more rows in a pair of slots would cost it a pair.
 #[test]
-fn a_full_batch_takes_624_slices() {
+fn a_full_batch_takes_630_slices() {
     let asked = Params { sizes: 12, ..Params::new(19, 1024, Some(49_152)).for_rollup() };
     let circuit = Rollup::new(asked.with_best_cut::<RollupRules>(None).unwrap()).unwrap();
     let count = |role| (0..circuit.shape().active).filter(|&slice| circuit.role(slice) == role).count();
     assert_eq!(
         [Role::Head, Role::Collector, Role::Tree, Role::Slots, Role::Signatures].map(count),
-        [1, 6, 24, 362, 231]
+        [1, 6, 24, 367, 232]
     );
 }

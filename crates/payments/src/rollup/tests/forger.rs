@@ -207,8 +207,6 @@ impl Draft {
 #[derive(Clone)]
 pub struct Slot {
     pub(super) inputs: Inputs<Fr>,
-    /// In place of that of the slot's signature.
-    pub r8: Option<Fr>,
     signer: Secret,
     domain: u128,
 }
@@ -236,8 +234,7 @@ pub struct Outcome {
 
 impl<'a> Forgery<'a> {
     pub fn new(target: &'a Target, accounts: Accounts) -> Self {
-        let slots =
-            vec![Slot { inputs: Inputs::padding(), r8: None, signer: Secret::ONE, domain: DOMAIN }; target.slots()];
+        let slots = vec![Slot { inputs: Inputs::padding(), signer: Secret::ONE, domain: DOMAIN }; target.slots()];
         let last_times = vec![Fr::ZERO; CUT.entries()];
         Forgery { target, old: accounts.clone(), new: accounts, slots, last_times, untied: Vec::new() }
     }
@@ -284,7 +281,7 @@ impl<'a> Forgery<'a> {
             receiver_word: self.new.words[to as usize / 2],
             legs: [debit, credit],
         };
-        self.slots[slot] = Slot { inputs, r8: None, signer, domain };
+        self.slots[slot] = Slot { inputs, signer, domain };
         self
     }
 
@@ -392,8 +389,7 @@ impl Run<'_> {
         for slice in target.slices(Role::Slots) {
             self.steps(slice, steps, |step, values| {
                 for (slot, variables) in (target.map().slots(slice).start as usize + 2 * step..).zip(&inputs.slots) {
-                    let r8 = slots[slot].r8.unwrap_or(signed[slot].signature.r8[0]);
-                    let chosen = Inputs { r8, ..slots[slot].inputs.clone() };
+                    let chosen = Inputs { r8: signed[slot].signature.r8[0], ..slots[slot].inputs.clone() };
                     variables.with(&chosen).for_each(|(variable, value)| values[variable as usize] = value);
                 }
             });

@@ -1,19 +1,14 @@
 //! Cheats on `z` and `w`, in a hash slice.
 
-use ark_ec::CurveGroup;
 use ark_ff::{AdditiveGroup, Field};
 use num_bigint::BigInt;
 use tutti_circuit::Variable;
 
 use super::forger::{Batch, Known};
 use super::{at_every_size, forged, own, own_in};
-use crate::Kind::SignUp;
-use crate::parts::hash::compress;
 use crate::parts::multipliers::{L, LIMBS, P, RADIX, W, centred, digits, halves, limbs, reduce, signed};
-use crate::parts::signature::base_key;
 use crate::parts::{Fr, element};
-use crate::rollup::tests::forger::{CHAIN, Draft, Forgery, TIE};
-use crate::rollup::tests::rules::{THIEF, start};
+use crate::rollup::tests::forger::{CHAIN, TIE};
 
 /// The variables that the prover gives for the second slot of a pair. A hint's are consecutive.
 struct Given {
@@ -103,24 +98,6 @@ fn z_comes_from_the_chain() {
             batch.lie([(given.challenge, element(&(&*L * 4)))]).broken(),
             ["challenge: the left input is added"]
         );
-    });
-}
-
-#[test]
-fn only_a_sign_up_by_b8_hashes_old_keys_in_place_of_its_points() {
-    at_every_size(|target| {
-        // With this hash for its points, the challenge does not depend on R8.
-        let batch = own(target);
-        let points = *batch.results("the points' hash").last().unwrap();
-        assert_eq!(batch.lie([(points, compress(base_key(), base_key()))]).broken(), ["the points' hash"]);
-
-        // A sign-up's R8 is in no challenge, and shifts its old key. So this sign-up replaces a key.
-        let (last, r8) = (target.slots() - 1, Known::of(42).point.into_affine().x);
-        let mut accounts = start();
-        accounts.keys[THIEF as usize] = r8 - base_key();
-        let mut forgery = Forgery::new(target, accounts).apply(last, Draft::new(SignUp, THIEF, THIEF, 0));
-        forgery.slots[last].r8 = Some(r8);
-        assert_eq!(Batch::of(target, last as u64, forgery).broken(), ["a sign-up's R8 is B8"]);
     });
 }
 

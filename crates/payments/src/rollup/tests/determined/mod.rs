@@ -116,9 +116,6 @@ impl Sample {
         let challenges =
             Vec::from_iter(products.flat_map(|row| row.wires).filter(|wire| reader.hashes.contains_key(wire)));
         assert_eq!(challenges.len(), self.target.slots());
-        // The slots' kinds are given. A sign-up's points are constants, and it takes the hash that those have in any
-        // other slot. So that hash fixes the points even if two witnesses differ in a kind.
-        let kinds = Vec::from_iter(rows("kind is bits").map(|row| row.wires[0]));
 
         for slice in self.target.slices(Role::Signatures) {
             let (slots, places) = (self.target.map().slots(slice), &self.target.ports(slice).shared);
@@ -130,8 +127,7 @@ impl Sample {
             for end in (2..=slots.clone().count()).step_by(2) {
                 // With no constants, since a chain that restarts must not count as fixed.
                 let mut known = vec![false; system.nothing_known().len()];
-                let given = of_places(end - 2..end, Z).chain(excesses.clone()).chain(kinds.clone());
-                reader.follow(&mut known, given.collect());
+                reader.follow(&mut known, of_places(end - 2..end, Z).chain(excesses.clone()).collect());
                 let challenges = challenges[slots.start as usize..][..end].iter().copied();
                 if !of_places(0..end, POINTS).chain(challenges).all(|wire| known[wire]) {
                     return Err(format!(
@@ -222,9 +218,7 @@ fn rows_that_are_taken_away_are_noticed() {
     let sample = Sample::new(Target::new(0), 1);
     let cases = [
         ("digest: the left input is added", "a factor of the products is free"),
-        ("one kind at most", "leave out an earlier signature"),
-        ("a sign-up's R8 is B8", "leave out an earlier signature"),
-        ("the old keys' hash", "a factor of the products is free"),
+        ("one kind at most", "a factor of the products is free"),
         ("z: one reading", "a z is free"),
         ("the step", "can move"),
         ("w: k's limbs", "can move"),
