@@ -1,0 +1,10 @@
+# The target on real machines
+
+*2027-01-10.*
+
+## The questions that one machine cannot answer
+
+One machine of 32 cores holds four workers of eight cores, and so one or two in each zone. It plays the scenario at a two-hundredth of the load, in slices of 2^15 rows whose keys all stay warm, and its zones are frozen processes with no network.
+
+1. **On 24 workers, with a third of the load, for under four minutes:** the scheduler's changes for [the tail](tail.md), and [forwarded replies](forwarding.md), have run only in the simulator. With each worker as loaded as in the target, and a zone that is really slow and then cut off, what is now the largest cause of the worst wait?
+   The answer is wanted before the whole run, so that the whole fleet is needed only once. With eight workers in a zone, the rollups still have about as many slices for each worker as in the target.
