@@ -48,7 +48,7 @@ Each removed line of the tests since `2e430442` was read, but for the circuit's 
 
 | Change | Judgement |
 |---|---|
-| `probe_overdue_factor` over 200 seeds, and `crowded_load` over 64 | As strict: the bound of 5% is the same, and more seeds hide nothing. Both gains are just under 7%, so a retiming can fail either |
+| `probe_overdue_factor` over 200 seeds, and `crowded_load` over 64 | As strict: the bound of 5% is the same, and more seeds hide nothing. Both gains are just under 7%, so a retiming could fail either. Both have [new cases](simulator.md#the-numbers-that-earn-least) since |
 | The referee allows a halt at a hole | Narrow. The halt must name a slot that the archive lost while no mirror had it and nobody had heard of it |
 | The referee puts a destroyed pack back | Narrow. Only if no copy had it sound at the loss of both groups, and after the check that the restore kept all that it could |
 | The referee takes a key's answer from any moment of its read | Sound, and already the rule for outcomes. An answer older than the view, or from another chain, still fails |

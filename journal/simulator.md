@@ -287,7 +287,8 @@ its input.
 | `absence_max` | 120 s | 0 | fine, two away for 30 s | keys fetched | 0 | 76 |
 | `home_gain_min` | 1.15 | 1 | small, ten calm batches | keys read from disk | 3.7 | 24.4 |
 | | | ∞ | six workers join six | stand-ins a batch | 12.8 | 30.8 |
-| `probe_overdue_factor` | 1.4 | ∞ | small, on four cores, a late pause | wait | 2.56 s | 2.76 s |
+| `probe_overdue_factor` | 1.4 | ∞ | tasks of 4 ms, a key's only holder paused | wait | 1.61 s | 3.10 s |
+| `crowded_load` | 0.97 | ∞ | four rollups fill four steady machines, and a round takes 0.4 s to combine | wait from the fifth seal | 10.4 s | 14.5 s |
 | `probe_gap` | 1.5 s | ∞ | a third paused while idle | a batch, below the floor | refused | admitted |
 | `probe_timeout_tasks_min` | 0.3 | 0 | tasks of 4 s, 2% of messages late | stand-ins a batch | 17.8 | 45.5 |
 | `down_after` | 1.5 s | ∞ | a third paused while idle | a batch, below the floor | refused | admitted |
@@ -306,6 +307,10 @@ its input.
 No field was deleted, since each earns something in some scenario. These came nearest. The trials of the tick, of the
 three numbers that save work and of the probe's timeout were made while busy workers could still take tasks.
 
+- **`probe_overdue_factor` and `crowded_load`.** In their first tests each gained under 7% against a bound of 5%, over 200 and 64 seeds, so any retiming could fail them.
+  Hedging hides one paused worker: in two dozen variants of the first test the probe gained at most 4%. The probe counts where hedging cannot help, as when no other worker has the key (1.9 times), or half the fleet pauses (1.0 to 10 times).
+  `crowded_load` counts only where the load is close to the fleet's limit. With steady machines it gains 9% at 6 ms for combining a round, 18% at 0.1 s and 39% at 0.4 s, and it costs the first batch 7%.
+  The tests now have those cases, with bounds of 1.5 and 1.2. A seed moves either figure by about 1%.
 - **`tick_gap_tasks`.** One tick in each task time gives the same wait as four, to within 3%, in 14 scenarios. So we tried one.
   It made one burst of 200 batches slower than proving them one by one, and failed a second test too, so it was not kept. What
   clearly matters is that the gap shrinks with the tasks.

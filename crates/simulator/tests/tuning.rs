@@ -238,12 +238,14 @@ fn level_margin() {
     check(scenario, |it| it.level_margin = HUGE, |record| last_wait(record) - 12.0, 1.03);
 }
 
-/// Sixteen rollups, on a fleet that is a little too small for them. One seed's wait varies by more than the gain.
+/// Four rollups take nearly all of a steady fleet, whose leader is slow to combine a round. If the cores wait for each
+/// challenge, the next batch's early work falls further behind in every slot.
 #[test]
 fn crowded_load() {
-    let load = Slots { load: 1.0 / 3.0, slowness: 1.12, before_peak: 0, ..Slots::new(Circuit::Rollup, 13) };
-    let from_the_seal = |record: &Record| wait(record, 4) - 12.0;
-    check_over(64, load.scenario(0, Faults::None), |it| it.crowded_load = HUGE, from_the_seal, 1.05);
+    let load = Slots { rollups: 4, load: 4.0 / 39.0, slowness: 1.1, before_peak: 0, ..Slots::new(Circuit::Rollup, 4) };
+    let mut scenario = on(load.scenario(0, Faults::None), |it| (it.spread, it.noisy_share) = (0.0, 0.0));
+    scenario.leader_costs = scenario.leader_costs.map(|costs| LeaderCosts { round: seconds(0.4), ..costs });
+    check_over(4, scenario, |it| it.crowded_load = HUGE, |record| wait(record, 4) - 12.0, 1.2);
 }
 
 #[test]
@@ -257,9 +259,10 @@ fn home_gain_min() {
 #[test]
 fn probe_overdue_factor() {
     let paused = Fault::Pause { target: Target::Serving(3), length: seconds(10.0) };
-    // On a crowded host hedging is held back, so only a probe can free a paused worker's tasks in time.
-    let crowded = on(small(2), |it| it.cores = Some(4));
-    check_over(200, with(crowded, 1, 2.0, [paused]), |it| it.probe_overdue_factor = HUGE, last_wait, 1.05);
+    // No other worker has the paused one's key, so hedging cannot help, and the batch waits until that worker is down.
+    let mut sole_holder = with(on(small(2), |it| it.msm = seconds(0.004)), 1, 0.02, [paused]);
+    sole_holder.config.tuning.key_copies = Some(1);
+    check(sole_holder, |it| it.probe_overdue_factor = HUGE, last_wait, 1.5);
 }
 
 #[test]
