@@ -36,6 +36,7 @@ mod referee;
 mod rollups;
 mod scenario;
 pub mod slots;
+mod statement;
 mod streams;
 pub mod studies;
 pub mod target;

@@ -8,7 +8,7 @@ use tutti_protocol::{JobId, RunId};
 use tutti_records::{Digest, Progress};
 use tutti_scheduler::{Failure, Outcome, Stats, Summary};
 
-use crate::model::Statement;
+use crate::statement::Statement;
 
 /// A broken promise.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tutti_protocol::{SliceId, TaskSet};
+use tutti_protocol::{SliceId, SrsId, TaskSet};
 use tutti_records::{QueueSettings, StateTransition};
 use tutti_scheduler::Workload;
 
@@ -57,6 +57,11 @@ impl Keys {
         keys.workload.tasks = model::measured_tasks().into();
         keys.workload.empty_tasks = (0..slices).map(empty).collect();
         keys
+    }
+
+    /// It takes as many bytes in a report as a real one.
+    pub(crate) fn srs_id(&self) -> SrsId {
+        SrsId(u64::MAX - u64::from(self.srs))
     }
 
     /// The nominal cost of a batch, in MSMs of the size that [`Machines`](crate::Machines) states.

@@ -8,10 +8,12 @@ use tutti_protocol::{JobId, Order, RunId, Verdict};
 use tutti_records::{BatchId, QueueName, Refusal, Reply, Request};
 use tutti_scheduler::{Action, Event, Note, Outcome, Publication};
 
-use super::coordinator::{Job, News, RETRY_PAUSE};
+use super::coordinator::{Job, RETRY_PAUSE};
+use super::news::News;
 use super::worker::Worker;
 use super::{Step, World};
-use crate::model::{self, Statement};
+use crate::model;
+use crate::statement::Statement;
 use crate::{Defect, Fault, referee};
 
 /// What combining takes for each slice, over all five rounds. About what the real combiner needs.

@@ -10,14 +10,14 @@ use tutti_protocol::JobId;
 use tutti_scheduler::fate::Ending;
 use tutti_scheduler::{Refused, Summary};
 
-use super::progress::Stall;
+use super::progress::{Stall, WATCH_GAP};
 use super::request::Requests;
 use super::worker::Worker;
 use super::{Step, World};
-use crate::model::{self, Statement};
+use crate::model;
+use crate::statement::Statement;
 use crate::{Fault, Target};
 
-pub(super) const WATCH_GAP: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(300);
 /// A standby holds an upload until there is a leader, so the upload reaches a new one this soon.
 const LEADER_POLL_GAP: Duration = Duration::from_millis(40);

@@ -8,7 +8,7 @@ use tutti_protocol::{RunId, TaskId, Usage};
 use tutti_scheduler::{TaskResult, Work};
 
 use super::World;
-use super::worker::WorkerStep;
+use super::news::WorkerStep;
 use crate::model::{self, Input};
 use crate::{Lie, Machines};
 
@@ -40,7 +40,7 @@ impl World<'_> {
     pub(super) fn begin_task(&mut self, index: u32, mut work: Work<Rc<()>>) {
         let keys = self.keys_of(work.run.job);
         let set = &self.scenario.keys[keys];
-        let has_its_keys = work.set == model::set_id(keys) && work.key.srs == model::srs_id(set);
+        let has_its_keys = work.set == model::set_id(keys) && work.key.srs == set.srs_id();
         self.referee.require(has_its_keys, "keys", || format!("worker {index} proves a batch with another's keys"));
         let task = &set.workload.tasks[work.task];
         let loaded = if task.needs_key { self.load_key(index, work.key) } else { Some(false) };

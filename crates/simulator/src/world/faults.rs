@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use super::client::ANSWER_DEADLINE;
-use super::worker::{Worker, WorkerStep};
+use super::news::WorkerStep;
+use super::worker::Worker;
 use super::{Step, World};
 use crate::{Departure, Fault, Target};
 

@@ -7,7 +7,7 @@ use tutti_protocol::{JobId, Order};
 use tutti_scheduler::{Action, Event};
 
 use super::World;
-use super::coordinator::News;
+use super::news::News;
 use crate::{Defect, LeaderCosts};
 
 /// What a leader's frequent events wait in. Its other events go ahead, as they take the real leader's lock in turn.

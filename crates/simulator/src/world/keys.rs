@@ -6,7 +6,8 @@ use tutti_protocol::{KeyId, SrsId};
 use tutti_scheduler::{KeyAction, Workload};
 
 use super::World;
-use super::worker::{MSM_POINTS, WorkerStep};
+use super::news::WorkerStep;
+use super::worker::MSM_POINTS;
 use crate::{Downloads, Keys, model};
 
 /// The share of a core that a fetcher gets while the worker is proving, which is Linux's for its priority.
@@ -69,7 +70,7 @@ impl World<'_> {
                 KeyAction::Prepare(sets) => {
                     for (set, slices) in sets {
                         let keys = (0..self.scenario.keys.len()).find(|&keys| model::set_id(keys) == set);
-                        let srs = model::srs_id(&self.scenario.keys[keys.expect("only a named set is prepared for")]);
+                        let srs = self.scenario.keys[keys.expect("only a named set is prepared for")].srs_id();
                         for key in slices.into_iter().map(|slice| KeyId { srs, slice }) {
                             if self.load_key(index, key).is_none() {
                                 self.with_agenda(index, |agenda, reports| agenda.on_key_lost(key, reports));
@@ -80,7 +81,7 @@ impl World<'_> {
             }
         }
         for (keys, set) in self.scenario.keys.iter().enumerate() {
-            let (srs, is_hidden) = (model::srs_id(set), self.now < self.hidden_until[keys]);
+            let (srs, is_hidden) = (set.srs_id(), self.now < self.hidden_until[keys]);
             let is_downloaded = self.scenario.network.downloads.is_some();
             while let process = self.process(index)
                 && (is_downloaded || process.fetching.iter().all(|key| key.srs != srs))
@@ -133,14 +134,14 @@ impl World<'_> {
         let record = &mut self.referee.record;
         record.keys_fetched += 1;
         record.workers.entry(index).or_default().keys_fetched_at.push(self.now);
-        if key.srs == model::srs_id(&self.scenario.keys[0]) && self.unserved.remove(&key.slice) {
+        if key.srs == self.scenario.keys[0].srs_id() && self.unserved.remove(&key.slice) {
             record.keys_fetched_until_served = record.keys_fetched;
         }
     }
 
     pub(super) fn record_homes(&mut self, index: u32, srs: SrsId, count: usize) {
         let homes = &mut self.referee.record.workers.entry(index).or_default().homes;
-        if srs == model::srs_id(&self.scenario.keys[0]) && homes.last().is_none_or(|&(_, last)| last != count) {
+        if srs == self.scenario.keys[0].srs_id() && homes.last().is_none_or(|&(_, last)| last != count) {
             homes.push((self.now, count));
         }
     }

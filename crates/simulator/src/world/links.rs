@@ -8,7 +8,7 @@ use tutti_protocol::{Hello, JobId, Order, RecentReplies, Report, RunId};
 use tutti_scheduler::{Event, LinkId};
 
 use super::inbox::Unread;
-use super::worker::WorkerStep;
+use super::news::WorkerStep;
 use super::{Step, World};
 
 /// What the length prefix adds to a report.

@@ -9,7 +9,8 @@ use tutti_ledger::{Ledger, Options, Term};
 use tutti_records::{BatchId, LedgerId, QueueName};
 use tutti_store::Endpoint;
 
-use super::coordinator::{News, RETRY_PAUSE};
+use super::coordinator::RETRY_PAUSE;
+use super::news::News;
 use super::{Step, World};
 use crate::disk::Disk;
 use crate::paths::{Caller, ToArchive, ToMirror};

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use tutti_records::{Cancel, Cancellation, KeyChange, QueueChange, Reply, Request};
+use tutti_records::{Cancel, Cancellation, KeyChange, KeySetRecord, QueueChange, Reply, Request};
 
 use super::World;
-use super::coordinator::News;
-use crate::{Operation, Queue, model};
+use super::news::News;
+use crate::{Operation, Queue, Scenario, model};
 
 /// What the operator has in mind for one queue.
 pub(super) struct Plan {
@@ -41,7 +41,7 @@ impl World<'_> {
             let (Plan { wanted_from, keys, .. }, name) = (&self.plans[queue], model::queue_name(queue));
             let (keys, is_wanted) = (*keys, *wanted_from <= self.now);
             if is_wanted && self.leading(index).scheduler.queue(&name).is_none() {
-                let (record, workload) = (model::key_set_record(self.scenario, keys), self.workload(keys));
+                let (record, workload) = (key_set_record(self.scenario, keys), self.workload(keys));
                 if added_after.is_some() {
                     let fit = self.leading(index).scheduler.fit(&name, &settings, &record, &workload);
                     self.trace(|| format!("queue {queue} is added: {fit:?}"));
@@ -63,7 +63,7 @@ impl World<'_> {
                 (self.plans[queue].wanted_from, self.plans[queue].keys) = (self.last(down), keys);
                 QueueChange::Remove
             }
-            Operation::AddKeys(keys) => QueueChange::Keys(KeyChange::Add(model::key_set_record(self.scenario, keys))),
+            Operation::AddKeys(keys) => QueueChange::Keys(KeyChange::Add(key_set_record(self.scenario, keys))),
             Operation::SwitchKeys(keys) => QueueChange::Keys(KeyChange::Switch(keys.to_string())),
             Operation::RemoveKeys(keys) => QueueChange::Keys(KeyChange::Remove(keys.to_string())),
         };
@@ -113,5 +113,18 @@ impl World<'_> {
 
     fn awake_leader(&self) -> Option<usize> {
         self.leader().filter(|&index| self.coordinators[index].frozen_until <= self.now)
+    }
+}
+
+/// What the ledger holds of the set at this place in the scenario.
+fn key_set_record(scenario: &Scenario, keys: usize) -> KeySetRecord {
+    let set = &scenario.keys[keys];
+    KeySetRecord {
+        name: keys.to_string(),
+        manifest: [keys as u8; 32],
+        chain: set.chain.map_or([0xff; 32], |chain| [chain; 32]),
+        srs: set.srs_id().0,
+        slices: set.workload.slices(),
+        ..KeySetRecord::default()
     }
 }

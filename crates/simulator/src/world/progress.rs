@@ -6,10 +6,12 @@ use std::time::Duration;
 use tutti_protocol::KeyId;
 
 use super::World;
-use super::client::WATCH_GAP;
 use super::worker::{Process, Worker};
-use crate::model::{self, Statement};
+use crate::model;
+use crate::statement::Statement;
 
+/// How often the client looks at the cluster.
+pub(super) const WATCH_GAP: Duration = Duration::from_millis(250);
 /// How long a leader may take to notice that workers have gone in silence, and to give their keys and slices to others.
 const STALL_MAX: Duration = Duration::from_secs(60);
 
@@ -50,7 +52,7 @@ impl World<'_> {
         let able = Vec::from_iter(self.able_workers(batch.keys));
         let cores: usize = able.iter().map(|(worker, _)| worker.threads as usize).sum();
         let room = cores * self.scenario.config.keys_per_core_max(keys.workload.slices());
-        let needed = (0..batch.slices).map(|slice| KeyId { srs: model::srs_id(keys), slice });
+        let needed = (0..batch.slices).map(|slice| KeyId { srs: keys.srs_id(), slice });
         let lacking =
             BTreeSet::from_iter(needed.filter(|key| able.iter().all(|(worker, _)| !worker.disk.contains_key(key))));
         // A download from a hidden set's folder hangs, and the other keys of its SRS wait behind it.

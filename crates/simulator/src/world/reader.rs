@@ -12,45 +12,20 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use tokio::time::timeout;
 use tutti_ledger::{Error, Ledger, View};
-use tutti_records::{Accepted, BatchId, Digest, Outcome, Progress, Subject, digest};
+use tutti_records::{Accepted, BatchId, Outcome, Subject, digest};
 
-use super::coordinator::News;
+use super::news::{Answer, News, Question, Reading};
 use super::opening::lead;
 use super::{Step, World};
 use crate::disk::Disk;
 use crate::model;
 use crate::paths::{Caller, Paths};
+use crate::statement::Statement;
 
 const READ_GAP_MAX: Duration = Duration::from_millis(150);
 /// The same while no outcome is awaited.
 const IDLE_READ_GAP_MAX: Duration = Duration::from_millis(1500);
 const ELECTION_TIME_MAX: Duration = Duration::from_secs(10);
-
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Question {
-    Progress,
-    OutcomesAfter(BatchId),
-    /// Which id has this batch's idempotency key?
-    Key(usize),
-    /// Does the batch with this request have this id?
-    Id(BatchId, Digest, bool),
-}
-
-#[derive(Debug)]
-enum Answer {
-    Progress(Progress),
-    Outcomes(Vec<(BatchId, Outcome)>),
-    Key(usize, Option<BatchId>),
-    Id(Option<Accepted>),
-}
-
-pub(super) struct Reading {
-    queue: usize,
-    question: Question,
-    /// How far clients knew the queue to be when it was asked.
-    known: Progress,
-    answer: Result<Answer, Error>,
-}
 
 impl World<'_> {
     /// A client asks any coordinator a question.
@@ -128,7 +103,7 @@ impl World<'_> {
     }
 
     fn question_about(&self, id: BatchId, batch: usize) -> Question {
-        let statement = model::Statement::new(self.scenario, batch, 0, Duration::MAX);
+        let statement = Statement::new(self.scenario, batch, 0, Duration::MAX);
         let rewinds = self.scenario.batches[batch].link.is_some_and(|link| link.rewinds);
         Question::Id(id, digest(&statement.body()), rewinds)
     }

@@ -9,10 +9,12 @@ use tutti_records::{Accepted, BatchId, Conditions, KeySetIndex, NewBatch, Reques
 use tutti_scheduler::{Event, Refusal};
 
 use super::client::ANSWER_DEADLINE;
-use super::coordinator::{Job, News, RETRY_PAUSE};
+use super::coordinator::{Job, RETRY_PAUSE};
+use super::news::News;
 use super::{Step, World};
 use crate::Interruption;
-use crate::model::{self, Statement};
+use crate::model;
+use crate::statement::Statement;
 
 /// No worker may keep its work on a batch for longer than this after its leader has forgotten the batch.
 const LEFTOVER_TIME_MAX: Duration = Duration::from_secs(16);

@@ -11,6 +11,7 @@ use tutti_protocol::{JobId, KeyId, Order, Report, RunId, TaskId, TaskSet};
 use tutti_scheduler::{Agenda, Machine, TaskResult};
 
 use super::compute::Computing;
+use super::news::WorkerStep;
 use super::{Step, World};
 use crate::{Lie, Machines, model};
 
@@ -22,20 +23,6 @@ pub(super) const MSM_POINTS: f64 = (1 << 18) as f64;
 
 /// How long a runnable thread waits for each other one that shares its core.
 const TIME_SLICE: Duration = Duration::from_millis(3);
-
-pub(super) enum WorkerStep {
-    Dial,
-    /// The hold on some reports may have run out.
-    Flush,
-    /// The task with this number has come to the end of a step.
-    Stepped(u64),
-    /// A step of fetching this key has ended, and this many MSMs or bytes were left before it.
-    Fetching(KeyId, f64),
-    /// It tries to open the set of keys at this place in the scenario.
-    Open(usize),
-    /// Its time to drain is up.
-    Exit,
-}
 
 /// A machine, which outlives its processes.
 #[derive(Default)]
@@ -368,7 +355,7 @@ impl World<'_> {
                 let has_input = it.input.is_some() || process.duties.contains_key(&it.run);
                 if has_input && process.agenda.is_open(it.set) {
                     let statement = self.referee.statement(it.run.job);
-                    let srs = model::srs_id(&self.scenario.keys[statement.keys]);
+                    let srs = self.scenario.keys[statement.keys].srs_id();
                     let has_key = worker.disk.contains_key(&KeyId { srs, slice: it.run.slice });
                     let possible = it.tasks & statement.table.possible_with(it.challenges.len());
                     let duty = process.duties.entry(it.run).or_default();
