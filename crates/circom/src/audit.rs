@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use tutti_circuit::{AssetHash, COMMON_ASSET, Recipe, SliceId, slice_asset};
 
-use crate::pack::hints;
-use crate::pack::inputs::WASM_ASSET;
+use crate::files::WASM_ASSET;
+use crate::hints;
 use crate::slice::without_end_of_hints;
 use crate::steps::cluster::SIGNALS_ASSET;
 use crate::{Params, SetupError};

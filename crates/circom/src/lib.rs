@@ -50,9 +50,10 @@ mod calculator;
 mod circuit;
 mod encoding;
 mod error;
+mod explain;
 mod files;
+mod hints;
 mod lower;
-mod pack;
 mod run;
 mod setup;
 mod signals;
@@ -62,14 +63,13 @@ mod steps;
 mod sum;
 #[cfg(test)]
 mod tiny;
-mod vetting;
 
 pub use audit::excused_assets;
 pub use calculator::Limits;
-pub use circuit::{Circom, KIND, Params};
+pub use circuit::{BatchStart, Circom, KIND, Params, RunBy, StepPacker};
 pub use error::{PackError, SetupError, StepError};
 pub use files::Files;
 pub use setup::{Estimate, Lowered};
 pub use slice::HintCounts;
-pub use steps::{BatchStart, InCluster, RunBy, STEP_ROWS_MAX, StepPacker, Steps};
+pub use steps::{InCluster, STEP_ROWS_MAX, Steps};
 pub use tutti_files::{Ending, Sink};

@@ -15,7 +15,9 @@ use tutti_circuit::Recipe;
 
 use self::r1cs::R1cs;
 use crate::SetupError;
-use crate::pack::inputs::WASM_ASSET;
+
+/// The asset with a plain circuit's witness calculator, if setup was asked to keep it.
+pub(crate) const WASM_ASSET: &str = "circuit.wasm";
 
 /// Where a compiled circuit is. Only the `.r1cs` must exist, and for steps the `.wasm` and the `.sym`.
 #[derive(Clone, Debug)]

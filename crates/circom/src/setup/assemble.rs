@@ -9,13 +9,12 @@ use std::ops::Range;
 
 use ark_ff::PrimeField;
 use rustc_hash::FxHashMap;
-use tutti_circuit::{Row, Shape, Template, UNUSED, Variable};
+use tutti_circuit::{Link, Row, Shape, Template, UNUSED, Variable};
 
-use super::link::Crossing;
 use super::{Lowered, LoweredRun};
 use crate::encoding::{Numbering, Stored};
+use crate::hints::{Hint, Hints, Value};
 use crate::lower::{Origin, Rows};
-use crate::pack::hints::{Hint, Hints, Value};
 use crate::slice::plan::{self, Action, Plan};
 use crate::sum::{Sum, Wire};
 use crate::{SetupError, Steps};
@@ -37,6 +36,13 @@ pub(super) enum Name {
     Wire(u64),
     /// A run's own variable, with cells on both sides of a cut.
     Cut { place: u32, variable: Variable },
+}
+
+/// A variable that other slices have too.
+pub(super) struct Crossing {
+    pub link: Link,
+    /// Whether an earlier slice has it, which then most likely works it out.
+    pub is_incoming: bool,
 }
 
 pub(super) struct Assembled<F> {

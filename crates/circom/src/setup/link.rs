@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rayon::prelude::*;
 use tutti_circuit::{Cell, Link, SliceId};
 
-use super::assemble::{Assembled, Name};
+use super::assemble::{Assembled, Crossing, Name};
 
 /// A variable that other slices may have too.
 #[derive(Clone, Copy)]
@@ -14,13 +14,6 @@ pub(super) struct Port {
     slice: SliceId,
     first: Cell,
     last: Cell,
-}
-
-/// A variable that other slices do have.
-pub(super) struct Crossing {
-    pub link: Link,
-    /// Whether an earlier slice has it, which then most likely works it out.
-    pub is_incoming: bool,
 }
 
 pub(super) fn ports<F: ark_ff::PrimeField>(slice: usize, assembled: &Assembled<F>) -> Vec<Port> {

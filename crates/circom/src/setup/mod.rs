@@ -17,10 +17,11 @@ use ark_ff::PrimeField;
 use rayon::prelude::*;
 use tutti_circuit::{COMMON_ASSET, Footprint, Recipe, Shape, SliceId, slice_asset};
 
+use self::assemble::Crossing;
 use self::assemble::{Assembled, Piece};
-use self::link::Crossing;
 use self::scratch::Scratch;
 use self::step::CheckedStep;
+use crate::circuit::vetting::VETTED_ASSET;
 use crate::circuit::{FORMAT, SeveralSizes};
 use crate::encoding::encode;
 use crate::files::r1cs::R1cs;
@@ -32,8 +33,7 @@ use crate::slice::{LinksBySize, Slice};
 use crate::steps::cluster::{Kit, SIGNALS_ASSET};
 use crate::steps::{self, Renaming};
 use crate::sum::Wire;
-use crate::vetting::VETTED_ASSET;
-use crate::{Files, HintCounts, InCluster, KIND, Params, SetupError, Steps, bn254_gadgets, pack};
+use crate::{Files, HintCounts, InCluster, KIND, Params, SetupError, Steps, bn254_gadgets};
 
 /// Shorter runs share more wires, which costs rows. Longer ones take more memory, and keep fewer cores busy.
 const RUN_CONSTRAINTS_MAX: usize = 1 << 17;
@@ -112,7 +112,7 @@ impl<F: PrimeField> Lowered<F> {
     pub fn with_wasm(self, files: &Files) -> Result<Self, SetupError> {
         if self.steps.is_none() {
             let wasm = std::fs::read(&files.wasm).map_err(unreadable(&files.wasm))?;
-            self.scratch.keep(pack::inputs::WASM_ASSET.to_owned(), &wasm)?;
+            self.scratch.keep(crate::files::WASM_ASSET.to_owned(), &wasm)?;
         }
         Ok(self)
     }
@@ -309,7 +309,7 @@ impl<F: PrimeField> Lowered<F> {
         let plan = Plan::new(&assembled.template, public_inputs, self.by_preference(&assembled, &crossings));
         let hints = assembled.hints(&plan);
         let encoded_hints = encode(&hints);
-        self.scratch.keep(pack::hints::asset(slice), &encoded_hints)?;
+        self.scratch.keep(crate::hints::asset(slice), &encoded_hints)?;
         let for_workers = if self.in_cluster(shape).is_some() { &encoded_hints[..] } else { &[] };
         let hinting_bytes = for_workers.len() + hints.memory_bytes();
 

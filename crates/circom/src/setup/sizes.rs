@@ -10,8 +10,9 @@ use ark_ff::PrimeField;
 use tutti_circuit::{Link, Shape, Size, Sizes};
 
 use super::Lowered;
+use super::assemble::Crossing;
 use super::assemble::Name;
-use super::link::{self, Crossing, Port};
+use super::link::{self, Port};
 use crate::SetupError;
 use crate::slice::LinksBySize;
 

@@ -81,7 +81,7 @@ impl<F: PrimeField> HintSource<F> for BitReader<'_> {
     }
 }
 
-/// What [`Hints::all`](crate::pack::hints::Hints::all) gives.
+/// What [`Hints::all`](crate::hints::Hints::all) gives.
 impl<F: PrimeField> HintSource<F> for std::vec::IntoIter<F> {
     fn bit(&mut self) -> Option<bool> {
         self.next().map(|bit| !bit.is_zero())
@@ -132,7 +132,7 @@ impl<F: PrimeField> Slice<F> {
         Ok(Witness { values })
     }
 
-    /// [`Slice::solve`], from [all the hints](crate::pack::hints::Hints::all).
+    /// [`Slice::solve`], from [all the hints](crate::hints::Hints::all).
     pub fn solve_from_all(&self, public_inputs: &[F], hints: Vec<F>) -> Witness<F> {
         let mut values = self.unsolved(public_inputs);
         self.follow_plan(&mut values, &mut hints.into_iter()).expect("setup listed the hints by this plan");

@@ -5,7 +5,7 @@ use ark_ff::PrimeField;
 use super::Steps;
 use crate::sum::Wire;
 
-pub(super) struct Chain<F> {
+pub(crate) struct Chain<F> {
     pub first_slot: u32,
     /// How many steps the batch has. Those after the last slot count only if the head's wires are read.
     pub count: u32,
@@ -15,7 +15,7 @@ pub(super) struct Chain<F> {
 }
 
 /// A wire of one step, and its place in a list of values.
-pub(super) type Wanted = (Wire, usize);
+pub(crate) type Wanted = (Wire, usize);
 
 impl<F: PrimeField> Chain<F> {
     /// The values of some of the circuit's wires, as far as the states give them. The others are wanted from the steps:

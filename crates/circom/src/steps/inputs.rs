@@ -12,7 +12,7 @@ use crate::signals::{Named, check_length, flatten, shown};
 use crate::{PackError, StepError};
 
 /// Some consecutive steps.
-pub(super) struct Inputs<F> {
+pub(crate) struct Inputs<F> {
     /// The first one's index in its batch.
     pub start: usize,
     /// Its `step_in` and `batch_in`.
@@ -20,7 +20,7 @@ pub(super) struct Inputs<F> {
     pub steps: Vec<StepInputs<F>>,
 }
 
-pub(super) struct StepInputs<F> {
+pub(crate) struct StepInputs<F> {
     /// In the order of the signals.
     pub private: Vec<F>,
     /// With `batch_out`.
@@ -58,7 +58,7 @@ impl<F: PrimeField> Inputs<F> {
 }
 
 /// The signals that a batch's first step names. Every other step must name the same.
-pub(super) fn signals<F: PrimeField>(first: &Map<String, Value>, step: &dyn Names) -> Result<Signals, PackError> {
+pub(crate) fn signals<F: PrimeField>(first: &Map<String, Value>, step: &dyn Names) -> Result<Signals, PackError> {
     step.signals(named::<F>(0, first)?.into_keys().collect()).map_err(at(0))
 }
 
@@ -85,7 +85,7 @@ fn given_out<F: PrimeField>(
 
 /// The values of a signal that has the form of this one of the [public inputs](Step::public_signals). A signal that is
 /// not given has none.
-pub(super) fn signal<F: PrimeField>(
+pub(crate) fn signal<F: PrimeField>(
     step: usize,
     name: &str,
     value: Option<&Value>,
@@ -129,7 +129,7 @@ fn inputs<F: PrimeField>(index: usize, step: &Map<String, Value>, signals: &Sign
 }
 
 /// Whether a step says where it ends.
-pub(super) fn gives_state(step: &Map<String, Value>) -> bool {
+pub(crate) fn gives_state(step: &Map<String, Value>) -> bool {
     step.keys().any(|name| is_output(name))
 }
 
@@ -146,6 +146,6 @@ fn named<F: PrimeField>(index: usize, step: &Map<String, Value>) -> Result<Named
     Ok(named)
 }
 
-pub(super) fn at(step: usize) -> impl Fn(StepError) -> PackError {
+pub(crate) fn at(step: usize) -> impl Fn(StepError) -> PackError {
     move |error| PackError::Step { step, error }
 }

@@ -19,13 +19,11 @@
 //! Setup lowers one slot. From there on the slots are just a large circuit, whose steps are run by the
 //! [cluster] or by `pack`.
 
-mod chain;
+pub(crate) mod chain;
 pub(crate) mod cluster;
-mod inputs;
-mod json;
-mod names;
+pub(crate) mod inputs;
+pub(crate) mod names;
 mod order;
-mod pack;
 mod step;
 
 use std::ops::Range;
@@ -35,7 +33,6 @@ use serde::{Deserialize, Serialize};
 
 pub use self::cluster::{InCluster, STEP_ROWS_MAX};
 pub(crate) use self::order::Renaming;
-pub use self::pack::{BatchStart, RunBy, StepPacker};
 pub(crate) use self::step::Step;
 use crate::run::{Constraint, Run};
 use crate::sum::{Sum, Term, Wire};
@@ -70,7 +67,7 @@ impl Steps {
     }
 
     /// How many values a step takes from the one before: the state, and the accumulators.
-    fn carried(&self) -> u32 {
+    pub(crate) fn carried(&self) -> u32 {
         self.state_length + self.accumulators
     }
 
@@ -79,7 +76,7 @@ impl Steps {
         self.slot_states().contains(&wire) || self.step_constants().contains(&wire)
     }
 
-    fn step_constants(&self) -> Range<Wire> {
+    pub(crate) fn step_constants(&self) -> Range<Wire> {
         let first = 1 + 2 * self.carried();
         first..first + self.constants
     }
@@ -169,12 +166,12 @@ impl Steps {
         (0..=self.carried()).map(move |k| (self.circuit_wire(slot, next + k), self.head_last(k).into()))
     }
 
-    fn first_wire(&self, slot: u32) -> u64 {
+    pub(crate) fn first_wire(&self, slot: u32) -> u64 {
         u64::from(self.head_wires()) + u64::from(slot) * u64::from(self.slot_wires())
     }
 
     /// How many slots must be filled for one of the circuit's wires to be known. `None` if the batch must have ended.
-    fn slots_needed(&self, wire: u64) -> Option<u64> {
+    pub(crate) fn slots_needed(&self, wire: u64) -> Option<u64> {
         match wire.checked_sub(self.head_wires().into()) {
             Some(offset) => Some(offset / u64::from(self.slot_wires()) + 1),
             None => {
@@ -186,7 +183,7 @@ impl Steps {
     }
 
     /// Checks that the wires which a wasm gave are those of a step with these public inputs.
-    fn check_public_wires<F: PrimeField>(&self, wires: &[F], public_inputs: &[F]) -> Result<(), StepError> {
+    pub(crate) fn check_public_wires<F: PrimeField>(&self, wires: &[F], public_inputs: &[F]) -> Result<(), StepError> {
         if wires[0] == F::ONE && wires[1 + self.carried() as usize..].starts_with(public_inputs) {
             return Ok(());
         }
@@ -194,7 +191,7 @@ impl Steps {
     }
 
     /// Checks that a step's outputs are the ones that its inputs give.
-    fn check_outputs<F: PrimeField>(&self, outputs: &[F], given: &[F]) -> Result<(), StepError> {
+    pub(crate) fn check_outputs<F: PrimeField>(&self, outputs: &[F], given: &[F]) -> Result<(), StepError> {
         match outputs.iter().zip(given).position(|(output, given)| output != given) {
             None => Ok(()),
             Some(place) if place < self.state_length as usize => Err(StepError::OtherStepOut),
@@ -203,7 +200,13 @@ impl Steps {
     }
 
     /// The values of a slot's wires, from those of its step. `state` includes the accumulators.
-    fn slot_values<F: PrimeField>(&self, mut step: Vec<F>, is_real: bool, state: &[F], steps_before: u32) -> Vec<F> {
+    pub(crate) fn slot_values<F: PrimeField>(
+        &self,
+        mut step: Vec<F>,
+        is_real: bool,
+        state: &[F],
+        steps_before: u32,
+    ) -> Vec<F> {
         let next = if is_real { step[1..=state.len()].to_vec() } else { state.to_vec() };
         step.push(is_real.into());
         step.extend(state);
@@ -214,7 +217,7 @@ impl Steps {
     }
 
     /// `first` and `last` include the accumulators.
-    fn head_values<F: PrimeField>(&self, first: &[F], last: &[F], constants: &[F], count: u32) -> Vec<F> {
+    pub(crate) fn head_values<F: PrimeField>(&self, first: &[F], last: &[F], constants: &[F], count: u32) -> Vec<F> {
         let [(first_state, zeros), (last_state, accumulators)] =
             [first, last].map(|carried| carried.split_at(self.state_length as usize));
         let count = F::from(count);

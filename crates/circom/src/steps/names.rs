@@ -13,19 +13,19 @@ use crate::signals::{shown, signal_and_path};
 use crate::{StepError, Steps};
 
 /// What Nova-Scotia calls the state that enters a step, and what Sonobe does.
-pub(super) const STATE_IN_NAMES: [&str; 2] = ["step_in", "ivc_input"];
-pub(super) const STATE_OUT_NAMES: [&str; 2] = ["step_out", "ivc_output"];
+pub(crate) const STATE_IN_NAMES: [&str; 2] = ["step_in", "ivc_input"];
+pub(crate) const STATE_OUT_NAMES: [&str; 2] = ["step_out", "ivc_output"];
 /// The signals for the values that belong to one batch. A step need have none.
-pub(super) const ACCUMULATORS_OUT: &str = "batch_out";
-pub(super) const ACCUMULATORS_IN: &str = "batch_in";
-pub(super) const CONSTANTS: &str = "batch_constants";
+pub(crate) const ACCUMULATORS_OUT: &str = "batch_out";
+pub(crate) const ACCUMULATORS_IN: &str = "batch_in";
+pub(crate) const CONSTANTS: &str = "batch_constants";
 
 /// The private input signals in some order, with how many values each takes. A step's inputs follow that order.
 #[derive(Clone)]
-pub(super) struct Signals(pub Vec<(String, usize)>);
+pub(crate) struct Signals(pub Vec<(String, usize)>);
 
 /// Looks a step's input signals up.
-pub(super) trait Names: Sync {
+pub(crate) trait Names: Sync {
     /// The state, the accumulators and the constants, each with the places that it must have among the public inputs.
     fn public_signals(&self) -> [(&'static str, Range<u32>); 3];
 
@@ -61,7 +61,7 @@ pub(super) trait Names: Sync {
 }
 
 /// [`Names::public_signals`], from the name of the state and the lengths of the three.
-pub(super) fn public_signals(state_in: &'static str, lengths: [u32; 3]) -> [(&'static str, Range<u32>); 3] {
+pub(crate) fn public_signals(state_in: &'static str, lengths: [u32; 3]) -> [(&'static str, Range<u32>); 3] {
     let [state, accumulators, constants] = lengths;
     let carried = state + accumulators;
     [(state_in, 0..state), (ACCUMULATORS_IN, state..carried), (CONSTANTS, carried..carried + constants)]
@@ -73,16 +73,16 @@ pub(crate) struct SignalTable {
     /// Those of the state, the accumulators and the constants.
     public_lengths: [u32; 3],
     /// Every name that the wasm knows.
-    pub(super) places: BTreeMap<String, Range<u32>>,
+    pub(crate) places: BTreeMap<String, Range<u32>>,
     /// The signals that are no buses, in order. They take each place once.
-    pub(super) plain: Vec<(String, Range<u32>)>,
+    pub(crate) plain: Vec<(String, Range<u32>)>,
     /// Whether the compiler has left each input its wire, so that the constraints see every value.
-    pub(super) are_all_wires: bool,
+    pub(crate) are_all_wires: bool,
 }
 
 impl SignalTable {
     /// Reads the names from the `.sym` file. `None` unless the wasm agrees with all of them.
-    pub(super) fn new<F: PrimeField>(sym: &Path, steps: &Steps, calculator: &Calculator) -> Option<Self> {
+    pub(crate) fn new<F: PrimeField>(sym: &Path, steps: &Steps, calculator: &Calculator) -> Option<Self> {
         let mut probe = calculator.start().ok()?;
         let (outputs, count) = (steps.carried(), probe.inputs().ok()?);
         let signals = sym::main_signals(sym, outputs as usize + count as usize).ok()?;
@@ -115,12 +115,12 @@ impl SignalTable {
         Some(SignalTable { public_lengths, places, plain, are_all_wires })
     }
 
-    pub(super) fn public_inputs(&self) -> u32 {
+    pub(crate) fn public_inputs(&self) -> u32 {
         self.public_lengths.iter().sum()
     }
 
     /// How many values all the input signals take.
-    pub(super) fn inputs(&self) -> u32 {
+    pub(crate) fn inputs(&self) -> u32 {
         self.plain.last().map_or(0, |(_, places)| places.end)
     }
 }

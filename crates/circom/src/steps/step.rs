@@ -99,7 +99,7 @@ impl<F: PrimeField> Step<F> {
     }
 
     /// Runs one step, from `step_in` and `batch_in`, which `carried` has. The wires that it gives are unchecked.
-    pub(super) fn run(
+    pub(crate) fn run(
         &self,
         carried: &[F],
         constants: &[F],

@@ -33,14 +33,14 @@ impl Placement {
     }
 }
 
-pub(super) struct SliceSteps<F> {
+pub(crate) struct SliceSteps<F> {
     pub chain: Chain<F>,
     /// Each step of the chain, and then the one for padding if that is needed.
     pub given: Vec<GivenStep<F>>,
 }
 
 /// `batch` starts at slot 0, and `private` has the private inputs of each of its steps.
-pub(in crate::steps) fn write_input<F: PrimeField>(
+pub(crate) fn write_input<F: PrimeField>(
     form: u8,
     placement: &Placement,
     batch: &Chain<F>,
@@ -63,7 +63,7 @@ pub(in crate::steps) fn write_input<F: PrimeField>(
 }
 
 /// Reads what follows the byte that names the form, which came from outside.
-pub(super) fn read_input<F: PrimeField>(
+pub(crate) fn read_input<F: PrimeField>(
     input: &[u8],
     placement: &Placement,
     steps: &Steps,

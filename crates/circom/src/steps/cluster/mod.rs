@@ -12,27 +12,17 @@
 mod input;
 mod runner;
 
-use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
-use ark_ff::PrimeField;
-use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
-use tutti_circuit::{COMMON_ASSET, NoWitness, Refusal, Shape, SliceId, Unavailable, Witness, slice_asset};
+use tutti_circuit::Shape;
 
-pub(super) use self::input::{Placement, write_input};
-use self::input::{SliceSteps, read_input};
-pub(super) use self::runner::GivenStep;
-pub(crate) use self::runner::{Kit, Runner};
+pub(crate) use self::input::{Placement, SliceSteps, read_input, write_input};
+pub(crate) use self::runner::{GivenStep, Kit, Runner};
 use super::Steps;
-use super::chain::Wanted;
 use super::names::Names;
-use crate::encoding::load;
-use crate::pack::hints::Hints;
-use crate::slice::Slice;
+use crate::Limits;
 use crate::slice::bits::VALUE_BITS_MAX;
-use crate::{Circom, Limits, StepError};
 
 /// With keys whose steps the cluster can run, the byte after any public inputs says what the rest of an input is.
 pub(crate) const HINTS_FOLLOW: u8 = 0;
@@ -72,8 +62,8 @@ pub struct InCluster {
     /// Whether the constraints give a step's wires, so that a batch which skips its `assert`s seldom needs the wasm.
     pub is_solvable: bool,
     /// The rows of a slot.
-    step_rows: u64,
-    private_inputs: usize,
+    pub(crate) step_rows: u64,
+    pub(crate) private_inputs: usize,
     /// What a slice's witness takes in memory, beyond what it takes from hints.
     pub(crate) other_bytes: usize,
 }
@@ -112,70 +102,6 @@ fn runs_max(steps: &Steps, shape: Shape) -> u64 {
     u64::from(steps.capacity) + u64::from(shape.active) - 1
 }
 
-fn lanes<F>(steps: &Steps) -> usize {
+pub(crate) fn lanes<F>(steps: &Steps) -> usize {
     (LANES_BYTES_MAX / (steps.step_wires as usize * size_of::<F>())).clamp(1, LANES_MAX)
-}
-
-impl<F: PrimeField> Circom<F> {
-    /// A slice's witness, from the steps in its input.
-    pub(crate) fn witness_from_steps(
-        &self,
-        slice: SliceId,
-        public_inputs: &[F],
-        input: &[u8],
-        may_solve: bool,
-    ) -> Result<Witness<F>, NoWitness> {
-        let (steps, in_cluster) = self.in_cluster();
-        let SliceSteps { chain, given } = read_input(input, &self.placement(slice), &steps, in_cluster.private_inputs)
-            .ok_or_else(|| {
-                Refusal("its steps' values are too few, too many or too large; pack the batch again".into())
-            })?;
-        let runner = self.runner()?;
-        let (stored, hints) = load::<(Slice<F>, Hints<F>)>(&self.assets, &slice_asset(slice))?;
-        let (mut wires, wanted) = chain.gather(&steps, hints.wires());
-
-        let run = |(given, wanted): &(&[GivenStep<F>], &[Vec<Wanted>])| {
-            let ran = runner.run(given, may_solve).map_err(|(step, error)| match error {
-                StepError::Machine(_) => NoWitness::from(Unavailable(error.to_string())),
-                _ => Refusal(format!("step {step}: {error}")).into(),
-            })?;
-            let found = ran
-                .iter()
-                .zip(*wanted)
-                .flat_map(|(step, wanted)| wanted.iter().map(|&(wire, place)| (place, step[wire as usize])));
-            Ok(Vec::from_iter(found))
-        };
-        let lanes = lanes::<F>(&steps);
-        let groups: Vec<_> = given.chunks(lanes).zip(wanted.chunks(lanes)).collect();
-        for at_once in groups.chunks(rayon::current_num_threads()) {
-            // In order, so that the same step is named on any number of threads.
-            for found in at_once.par_iter().map(run).collect::<Vec<Result<_, NoWitness>>>() {
-                found?.into_iter().for_each(|(place, value)| wires[place] = value);
-            }
-        }
-        Ok(stored.solve_from_all(public_inputs, hints.all(wires)))
-    }
-
-    /// Compiles the wasm, the first time.
-    pub(crate) fn runner(&self) -> Result<Arc<Runner<F>>, Unavailable> {
-        let mut runner = self.runner.lock().expect("no holder panics");
-        if runner.is_none() {
-            let (steps, in_cluster) = self.in_cluster();
-            *runner = Some(Arc::new(Runner::new(load(&self.assets, COMMON_ASSET)?, steps, in_cluster.limits)?));
-        }
-        Ok(runner.clone().expect("it has been made"))
-    }
-
-    pub(super) fn placement(&self, slice: SliceId) -> Placement {
-        let (steps, InCluster { step_rows, .. }) = self.in_cluster();
-        let head_rows = self.params.rows - step_rows * u64::from(steps.capacity);
-        let [start, end] = [slice, slice + 1].map(|slice| u64::from(slice) << self.params.shape.rows_log2);
-        let rows: Range<u64> = start.saturating_sub(head_rows)..end.min(self.params.rows).saturating_sub(head_rows);
-        let slots = (rows.start / step_rows) as u32..rows.end.div_ceil(step_rows) as u32;
-        Placement { slots, has_head: start < head_rows }
-    }
-
-    fn in_cluster(&self) -> (Steps, InCluster) {
-        self.params.steps.zip(self.params.in_cluster).expect("the cluster runs these keys' steps")
-    }
 }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tutti_circuit::{Assets, Unavailable};
 
 use crate::calculator::{Calculator, with_traps_unblocked};
-use crate::pack::explain::explain;
+use crate::explain::explain;
 use crate::solver::{Constraints, Solver};
 use crate::steps::names::SignalTable;
 use crate::{Limits, StepError, Steps};
@@ -20,10 +20,10 @@ use crate::{Limits, StepError, Steps};
 pub(crate) struct Kit<F> {
     wasm: Bytes,
     /// The memory with which an instance of the wasm starts.
-    pub(super) instance_bytes: usize,
+    pub(crate) instance_bytes: usize,
     pub signals: SignalTable,
     constraints: Constraints<F>,
-    pub(super) solver: Option<Solver<F>>,
+    pub(crate) solver: Option<Solver<F>>,
     /// The assets with the signals' names.
     names: Vec<(String, Bytes)>,
 }
@@ -46,7 +46,7 @@ impl<F: PrimeField> Kit<F> {
 }
 
 /// A step, as a batch has it.
-pub(in crate::steps) struct GivenStep<F> {
+pub(crate) struct GivenStep<F> {
     /// Its index in the batch.
     pub index: usize,
     /// The state, the accumulators, the constants, and the private inputs.
@@ -62,7 +62,7 @@ pub(crate) struct Runner<F> {
 
 impl<F: PrimeField> Runner<F> {
     /// Compiles the wasm, and starts it once, so that a machine on which no wasm runs blames no batch.
-    pub(super) fn new(mut kit: Kit<F>, steps: Steps, limits: Limits) -> Result<Self, Unavailable> {
+    pub(crate) fn new(mut kit: Kit<F>, steps: Steps, limits: Limits) -> Result<Self, Unavailable> {
         let calculator = Calculator::new(&std::mem::take(&mut kit.wasm), limits)
             .map_err(|error| Unavailable(format!("this machine cannot compile the step's wasm: {error}")))?;
         if let Err(error @ StepError::Machine(_)) = with_traps_unblocked(|| calculator.start()) {
@@ -72,11 +72,7 @@ impl<F: PrimeField> Runner<F> {
     }
 
     /// Each step's wires. The error is that of the first bad step, after its index.
-    pub(in crate::steps) fn run(
-        &self,
-        steps: &[GivenStep<F>],
-        may_solve: bool,
-    ) -> Result<Vec<Vec<F>>, (usize, StepError)> {
+    pub(crate) fn run(&self, steps: &[GivenStep<F>], may_solve: bool) -> Result<Vec<Vec<F>>, (usize, StepError)> {
         let solved = match self.kit.solver.as_ref().filter(|_| may_solve) {
             Some(solver) => solver.solve(&self.kit.constraints, &Vec::from_iter(steps.iter().map(|it| &it.inputs[..]))),
             None => vec![None; steps.len()],
@@ -92,7 +88,7 @@ impl<F: PrimeField> Runner<F> {
     }
 
     /// One step's wires, if they keep every constraint.
-    pub(in crate::steps) fn run_wasm(&self, inputs: &[F]) -> Result<Vec<F>, StepError> {
+    pub(crate) fn run_wasm(&self, inputs: &[F]) -> Result<Vec<F>, StepError> {
         let Kit { signals, constraints, names, .. } = &self.kit;
         let wires = with_traps_unblocked(|| {
             let mut calculation = self.calculator.start()?;

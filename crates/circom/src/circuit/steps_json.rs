@@ -11,7 +11,7 @@ use serde_json::{Deserializer, Map, Value};
 use tutti_files::json::{Exact, Object};
 use tutti_files::{Access, END_MARK, Ending, Piece, Progress, Sink, Transaction, text};
 
-use super::inputs::gives_state;
+use crate::steps::inputs::gives_state;
 use crate::{BatchStart, Circom, Limits, PackError, RunBy};
 
 /// How many steps may have been read and not yet run.

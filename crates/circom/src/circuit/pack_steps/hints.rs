@@ -16,7 +16,7 @@ use super::{BatchStart, Form};
 use crate::calculator::Calculation;
 use crate::encoding::load;
 use crate::files::wtns::{WireFile, element_bytes};
-use crate::pack::hints::{self, Hints};
+use crate::hints::{self, Hints};
 use crate::run::Run;
 use crate::steps::inputs::{self, Inputs, at};
 use crate::steps::names::Signals;

@@ -1,4 +1,11 @@
-//! A circuit that setup has stored, as the nodes see it.
+//! A circuit that setup has stored, as the nodes see it. The modules inside add its other methods.
+
+mod pack;
+mod pack_input;
+mod pack_steps;
+mod run_steps;
+mod steps_json;
+pub(crate) mod vetting;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
@@ -14,10 +21,11 @@ use tutti_circuit::{
     Sizes, SliceId, Split, Splitter, Unavailable, Witness, slice_asset,
 };
 
+pub use self::pack_steps::{BatchStart, RunBy, StepPacker};
+use self::vetting::{HintsOnly, UNNAMED_WASM};
 use crate::encoding::load;
 use crate::slice::{Slice, StoredLayout, links_by_size};
 use crate::steps::cluster::{HINTS_FOLLOW, Runner, STEPS_FOLLOW, STEPS_TO_SOLVE_FOLLOW};
-use crate::vetting::{HintsOnly, UNNAMED_WASM};
 use crate::{HintCounts, InCluster, SetupError, Steps};
 
 /// The [`Recipe::kind`] of circom circuits.

@@ -3,10 +3,6 @@
 //! The witness is checked against the R1CS itself and not against the rows, so that an error can name the constraint
 //! as its author wrote it.
 
-pub(crate) mod explain;
-pub(crate) mod hints;
-pub(crate) mod inputs;
-
 use std::ops::Range;
 use std::path::Path;
 
@@ -15,9 +11,10 @@ use bytes::Bytes;
 use rayon::prelude::*;
 use tutti_circuit::{SliceId, Unavailable};
 
-use self::hints::Hints;
 use crate::encoding::load;
+use crate::explain::explain;
 use crate::files::wtns::Wtns;
+use crate::hints::{self, Hints};
 use crate::run::{self, Run};
 use crate::steps::cluster::HINTS_FOLLOW;
 use crate::{Circom, PackError};
@@ -67,7 +64,7 @@ impl<F: PrimeField> Circom<F> {
     }
 
     /// The first constraint that does not hold, in words. Only a few runs are in memory at once.
-    fn first_broken(
+    pub(super) fn first_broken(
         &self,
         gather: impl Fn(Vec<u64>) -> Result<Vec<F>, PackError> + Sync,
     ) -> Result<Option<String>, PackError> {
@@ -92,5 +89,11 @@ impl<F: PrimeField> Circom<F> {
             let values: Vec<F> = run.wires.iter().map(|&wire| wires[wire as usize]).collect();
             Some(self.explain(run, run.first_broken(&values)?))
         })
+    }
+
+    /// [`explain`], for one of a run's constraints.
+    fn explain(&self, run: &Run<F>, position: usize) -> String {
+        let constraint = run.constraints().nth(position).expect("the run has this constraint");
+        explain(run.indices[position], run.over_circuits_wires(constraint), &self.assets)
     }
 }

@@ -17,8 +17,8 @@ use tutti_circuit::batch::{Output, put_end_of_smaller_size, put_streamed_input};
 
 use self::given::GivenSteps;
 use self::hints::RunSteps;
-use super::inputs::{self, gives_state};
-use super::names::{CONSTANTS, Names};
+use crate::steps::inputs::{self, gives_state};
+use crate::steps::names::{CONSTANTS, Names};
 use crate::{Circom, Limits, PackError, Steps};
 
 /// What a batch of steps is given before its first step. Values are as snarkjs takes them.

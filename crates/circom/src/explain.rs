@@ -3,9 +3,8 @@
 use ark_ff::PrimeField;
 use tutti_circuit::Assets;
 
-use crate::Circom;
 use crate::files::sym;
-use crate::run::{Constraint, Run};
+use crate::run::Constraint;
 use crate::sum::{Sum, Term};
 
 /// A longer sum shows this many of its first terms, and as many of its last.
@@ -22,14 +21,6 @@ pub(crate) fn explain<F: PrimeField>(index: u32, Constraint { a, b, c }: Constra
     let [a, b, c] = [a.times(sign), b, c.times(sign)].map(|sum| show(&sum, name));
     let equation = if is_linear { format!("{c} = 0") } else { format!("({a}) * ({b}) = {c}") };
     format!("constraint {index} does not hold: {equation}")
-}
-
-impl<F: PrimeField> Circom<F> {
-    /// [`explain`], for one of a run's constraints.
-    pub(crate) fn explain(&self, run: &Run<F>, position: usize) -> String {
-        let constraint = run.constraints().nth(position).expect("the run has this constraint");
-        explain(run.indices[position], run.over_circuits_wires(constraint), &self.assets)
-    }
 }
 
 fn show<F: PrimeField>(sum: &Sum<F>, name: impl Fn(u32) -> String) -> String {

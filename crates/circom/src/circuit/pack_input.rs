@@ -6,11 +6,9 @@ use tutti_files::json::{Exact, Object};
 use tutti_files::text;
 
 use crate::calculator::{Calculation, Calculator};
+use crate::files::WASM_ASSET;
 use crate::signals::{Named, check_length, flatten, shown};
 use crate::{Circom, Limits, PackError, SetupError, StepError};
-
-/// The asset with a plain circuit's witness calculator, if setup was asked to keep it.
-pub(crate) const WASM_ASSET: &str = "circuit.wasm";
 
 impl<F: PrimeField> Circom<F> {
     /// Computes the witness for `{"signal": value, ...}`, as snarkjs would, and packs it if every constraint holds.
