@@ -1,5 +1,7 @@
 //! The two fields that payments run over, each with its Edwards curve and its Poseidon.
 
+pub(crate) mod curve;
+
 use std::sync::LazyLock;
 
 use ark_ec::CurveConfig;
@@ -8,9 +10,9 @@ use ark_ec::twisted_edwards::{Affine, MontCurveConfig, Projective, TECurveConfig
 use ark_ff::MontFp;
 use tutti_kernels::Scalar;
 
+use self::curve::Curve;
 use crate::DEPTH;
 use crate::poseidon::Poseidon;
-use crate::signature::Curve;
 
 /// The scalar field of BN254 or of BLS12-381.
 pub trait PaymentField: Scalar {
@@ -22,6 +24,9 @@ pub trait PaymentField: Scalar {
     #[doc(hidden)]
     fn constants() -> &'static Constants<Self>;
 }
+
+/// Coordinates `x` and `y`, which may be off the curve.
+pub type Point<F> = [F; 2];
 
 /// A multiplier of curve points.
 pub(crate) type Exponent<F> = <<F as PaymentField>::Curve as CurveConfig>::ScalarField;

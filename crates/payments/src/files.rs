@@ -1,37 +1,24 @@
 //! The packer's files: a state of any circuit and curve, and what can be done with one.
 
-mod error;
 mod pack;
+mod rebuild;
 mod saving;
 
-use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use tutti_files::Access;
-
-pub use self::error::FileError;
 pub use self::pack::{PackFiles, Packed, Source, pack_files, pack_rollup};
+pub use self::rebuild::{rebuild_files, rebuild_rollup};
+use crate::disk::{json_error, read};
 use crate::genesis::{self, Purpose};
-use crate::json::{self, Settings};
+use crate::json::Settings;
 use crate::state::{StateKind, check_before_saving, check_pages};
 use crate::{
-    CheckpointWords, Escape, Packable, Payment, PaymentField, RollupRules, State, StateFile, Tally, Target, UndoLog,
+    CheckpointWords, Escape, FileError, Packable, PaymentField, Rewound, RollupRules, State, StateFile, Tally, Target,
+    UndoLog,
 };
 
 type Bn254 = ark_bn254::Fr;
 type Bls12_381 = ark_bls12_381::Fr;
-
-/// What a rewind has done.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Rewound {
-    /// Where the state is now.
-    pub checkpoint: CheckpointWords,
-    /// The [kept](Packed::kept) payments of the batches that it has undone, the oldest first.
-    pub kept: Vec<PathBuf>,
-    /// Those of other batches that started where it has been: one whose packer died at the seal, or that was undone earlier.
-    /// Each is followed by those that go on from it.
-    pub abandoned: Vec<PathBuf>,
-}
 
 /// Gives a state to code that is generic over its rules.
 macro_rules! with_any_state {
@@ -108,16 +95,6 @@ impl AnyState {
             _ => State::open(path).map(Self::Bn254),
         }
     }
-}
-
-/// Reads a file of signed payments. It does not check them.
-pub fn read_payments<F: PaymentField>(path: &Path) -> Result<Vec<Payment<F>>, FileError> {
-    read_operations::<F>(path)
-}
-
-/// [`read_payments`] for either circuit.
-pub fn read_operations<R: Packable>(path: &Path) -> Result<Vec<R::Operation>, FileError> {
-    json::parse_operations::<R>(&read(path)?).map_err(json_error(path))
 }
 
 /// Takes the state in a file to `target`, by its undo log, and returns the checkpoint that it is then at.
@@ -203,20 +180,4 @@ impl<F: PaymentField> State<F> {
             curve => Err(FileError::OtherCurve { path: path.into(), found: curve.into(), expected: F::NAME }),
         }
     }
-}
-
-pub(crate) fn read(path: &Path) -> Result<Vec<u8>, FileError> {
-    fs::read(path).map_err(|error| FileError::Read { path: path.into(), error })
-}
-
-pub(crate) fn replace(path: &Path, bytes: &[u8]) -> Result<(), FileError> {
-    tutti_files::replace(path, bytes, Access::Usual).map_err(|error| FileError::Write { path: path.into(), error })
-}
-
-pub(crate) fn create_folder(path: &Path) -> Result<(), FileError> {
-    tutti_files::create_folder(path).map_err(|error| FileError::Write { path: path.into(), error })
-}
-
-fn json_error(path: &Path) -> impl FnOnce(serde_json::Error) -> FileError {
-    move |error| FileError::Json { path: path.into(), error }
 }

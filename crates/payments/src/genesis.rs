@@ -6,7 +6,17 @@ use ark_ec::twisted_edwards::Affine;
 use rayon::prelude::*;
 
 use crate::json::{self, Settings};
-use crate::{Account, FileError, PaymentField, State};
+use crate::{Account, DEPTH, FileError, PackError, PaymentField, State};
+
+impl<F: PaymentField> State<F> {
+    /// The state before the first payment. An account's index is its place in `accounts`.
+    pub fn genesis(accounts: Vec<Account<F>>, chain_id: u64) -> Result<Self, PackError> {
+        if accounts.len() > 1 << DEPTH {
+            return Err(PackError::TooManyAccounts { count: accounts.len() });
+        }
+        Ok(Self::of_leaves(accounts.into_par_iter().map(|account| account.leaf()).collect(), chain_id.into()))
+    }
+}
 
 /// What a genesis is read for.
 #[derive(Clone, Copy, PartialEq)]

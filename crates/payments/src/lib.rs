@@ -35,16 +35,19 @@ mod arrangement;
 mod batch;
 mod blobs;
 mod circuit;
+mod clock;
 mod cut;
-mod design;
+mod disk;
+mod error;
 mod field;
 mod files;
+mod filled;
 mod gadgets;
 mod genesis;
+mod invalid;
 mod json;
 mod lanes;
-mod layout;
-mod overlay;
+mod operations;
 mod pack;
 mod packable;
 mod params;
@@ -53,49 +56,52 @@ mod payment;
 mod pipe;
 mod poseidon;
 mod record;
-mod replay;
 mod rollup;
 mod rules;
 mod signature;
 mod slices;
 mod state;
 mod state_file;
-mod traffic;
+mod test_accounts;
 mod tree;
 mod undo;
 
 pub use arrangement::Arrangement;
-pub use blobs::{
-    BLOB_BYTES, BlobError, Blobs, Bridge, decode_blobs, decode_records, encode_blobs, rebuild_files, rebuild_rollup,
-};
-pub use circuit::Payments;
-pub use cut::{Cut, Role};
-pub use design::Design;
-pub use field::PaymentField;
+pub use blobs::{Blobs, Bridge, decode_blobs, decode_records, encode_blobs};
+pub use circuit::traffic::{Filled, Traffic, generate, generate_over_time, generate_sealed};
+pub use circuit::{Design, Payments};
+pub use cut::Cut;
+pub use error::{BlobError, FileError, PackError};
+pub use field::{PaymentField, Point};
 pub use files::{
-    FileError, PackFiles, Packed, Rewound, Source, check_file, escape_from_file, pack_files, pack_rollup,
-    read_operations, read_payments, rewind_file,
+    PackFiles, Packed, Source, check_file, escape_from_file, pack_files, pack_rollup, rebuild_files, rebuild_rollup,
+    rewind_file,
 };
-pub use json::{parse_operations, parse_payments};
-pub use overlay::Overlay;
-pub use pack::{PackError, Packer, Packing, Sealed};
-pub use packable::{BRIDGE_RECORDS_MAX, Escape, Packable, TOTAL_MAX, WHOLE_BALANCE, domain_of};
+pub use invalid::Invalid;
+pub use operations::{parse_operations, parse_payments, read_operations, read_payments};
+pub use pack::{Packer, Packing, Sealed};
+pub use packable::{Overlay, Packable};
 pub use params::{Params, ParamsError};
-pub use payment::{Account, Checkpoint, Funds, Invalid, Payment};
-pub use record::{BLOBS_MAX, RECORD_BITS, RECORD_MARK, RECORDS_PER_BLOB, words};
-pub use rollup::{AMOUNT_BITS, FEE_BITS, FEE_UNIT_GWEI, Kind, Operation, Rollup, RollupRules};
-pub use rules::{Leaf, Rules};
-pub use signature::{Point, Signature};
+pub use payment::{Account, Checkpoint, CheckpointWords, Funds, Leaf, Payment};
+pub use record::{BLOB_BYTES, BLOBS_MAX, BRIDGE_RECORDS_MAX, RECORD_BITS, RECORD_MARK, RECORDS_PER_BLOB, words};
+pub use rollup::{Escape, FEE_UNIT_GWEI, Kind, Operation, Rollup, RollupRules, TOTAL_MAX, WHOLE_BALANCE, domain_of};
+pub use rules::Rules;
+pub use signature::Signature;
+pub use slices::Role;
 pub use state::{State, Tally};
 pub use state_file::StateFile;
-pub use traffic::{Filled, Flaw, Traffic, generate, generate_over_time, generate_sealed};
+pub use test_accounts::Flaw;
 pub use tutti_files::Sink;
-pub use undo::{CheckpointWords, Snapshot, Target, UndoLog};
+pub use undo::{Rewound, Snapshot, Target, UndoLog};
 
 /// The circuit's name in recipes and in batches.
 pub const KIND: &str = "payments";
 /// The depth of the tree of accounts.
 pub const DEPTH: usize = 24;
+/// Each amount and each balance, in gwei, has at most so many bits. So has the sum of all balances.
+pub const AMOUNT_BITS: u32 = 58;
+/// A fee has at most so many bits.
+pub const FEE_BITS: u32 = 18;
 /// How many bits the domain has that the signatures of `rollup` name.
 pub const DOMAIN_BITS: u32 = 95;
 /// The chain id that signatures name, unless another is chosen.

@@ -1,10 +1,10 @@
 //! What a payment circuit's key fixes.
 
 use serde::{Deserialize, Serialize};
-use tutti_circuit::{SIZES_MAX, Shape, ShapeError};
+use tutti_circuit::ShapeError;
 
 use crate::record::RECORDS_MAX;
-use crate::{BLOBS_MAX, CHAIN_ID_DEFAULT, Cut, DEPTH, Design, PaymentField};
+use crate::{BLOBS_MAX, CHAIN_ID_DEFAULT, Cut, DEPTH};
 
 /// What a payment circuit's key fixes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -67,33 +67,6 @@ impl Params {
     /// No key has room for more. Beyond this, the times of a batch's accesses would not fit in a `u32`.
     pub(crate) fn capacity_max(self) -> u32 {
         if self.blobs { RECORDS_MAX } else { u32::MAX / 2 }
-    }
-
-    /// The checks that need no rows.
-    pub(crate) fn check<R: Design>(self) -> Result<(), ParamsError> {
-        let Params { rows_log2, slices, blobs, sizes, .. } = self;
-        Shape { rows_log2, slices, active: 1, public_inputs: 0 }.checked()?;
-        if self.capacity == Some(0) || self.per_slice == Some(0) {
-            return Err(ParamsError::NoRoom);
-        }
-        if blobs && R::Field::NAME != ark_bls12_381::Fr::NAME {
-            return Err(ParamsError::BlobsOnAnotherCurve);
-        }
-        if R::HAS_TALLY && (!blobs || self.hash_slices.is_none_or(|count| count == 0)) {
-            return Err(ParamsError::NotForRollup);
-        }
-        if let Some(capacity) = self.capacity.filter(|&capacity| capacity > self.capacity_max()) {
-            return Err(if blobs { ParamsError::TooManyBlobs { capacity } } else { ParamsError::TooManyPayments });
-        }
-        let slices_with_slots = self
-            .capacity
-            .map_or(slices, |capacity| capacity.div_ceil(self.per_slice.unwrap_or(1).max(R::SLOTS_PER_STEP)));
-        let count_max = slices_with_slots.min(SIZES_MAX);
-        if (1..=count_max).contains(&sizes) {
-            Ok(())
-        } else {
-            Err(ShapeError::Sizes { count: sizes, count_max }.into())
-        }
     }
 }
 

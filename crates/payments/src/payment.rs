@@ -1,6 +1,8 @@
 //! Accounts, payments, and the rules that make a payment valid.
 
-use crate::{Leaf, PaymentField, Point, Signature};
+use tutti_circuit::batch::Word;
+
+use crate::{Invalid, PaymentField, Point, Signature};
 
 /// A signed payment. Accounts are named by their place in the tree.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -74,6 +76,25 @@ impl<F: Copy> Account<F> {
     }
 }
 
+/// A leaf of the tree: `H(H(keys[0], keys[1]), word)`.
+///
+/// In `payments` it is one account, with its key's `x` and `y`. In `rollup` it is two accounts, each with its key's `x`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Leaf<F> {
+    /// Both coordinates of one key, or the `x` of two.
+    pub keys: [F; 2],
+    /// Those of each account. The second are zeros if the leaf has only one.
+    pub funds: [Funds; 2],
+}
+
+/// `funds[0]`'s word, plus 2^128 times `funds[1]`'s.
+pub(crate) fn leaf_word<F: PaymentField>(funds: [Funds; 2]) -> F {
+    let [even, odd] = funds.map(|Funds { nonce, balance }| u128::from(nonce) | u128::from(balance) << 32);
+    let mut number = F::BigInt::default();
+    number.as_mut().copy_from_slice(&[even as u64, (even >> 64) as u64, odd as u64, (odd >> 64) as u64]);
+    F::from_bigint(number).expect("a word has 224 bits")
+}
+
 /// The part of an account that payments change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Funds {
@@ -109,58 +130,5 @@ pub struct Checkpoint<F> {
     pub payments_hash: F,
 }
 
-/// Why a payment is invalid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it all")]
-pub enum Invalid {
-    #[error("there is no account {index}")]
-    NoAccount { index: u32 },
-    #[error("nobody has signed up as account {index}, so whoever does would get the amount")]
-    NoOwner { index: u32 },
-    #[error("it brings in {amount}, which would take the total of {total} to 2^58, as no contract allows")]
-    TotalTooLarge { amount: u64, total: u128 },
-    #[error("it is a request whose `to` is not its `from`, which no contract would settle")]
-    RequestForAnother,
-    #[error("it is request number {number}, and the next in the contract's queue is number {expected}")]
-    RequestNumber { number: u32, expected: u32 },
-    #[error("it is a sign-up, and its key is neither in keys.json nor in a bridge list beside the blobs")]
-    KeyUnknown,
-    #[error("its record is of no kind")]
-    NoRecord,
-    #[error("it names account {index}, and the keys were made with --accounts-max {accounts_max}")]
-    BeyondTheKeys { index: u32, accounts_max: u32 },
-    #[error("its nonce is {nonce}, and the sender's is {expected}")]
-    Nonce { nonce: u32, expected: u32 },
-    #[error("the sender has used its last nonce")]
-    NoncesUsedUp,
-    #[error("it sends {amount}, and the sender's balance is {balance}")]
-    Overdraft { amount: u64, balance: u64 },
-    #[error("it sends {amount}, which would take the receiver's balance of {balance} past 64 bits")]
-    Overflow { amount: u64, balance: u64 },
-    #[error("the sender's key is not on the curve, so no signature is valid")]
-    KeyOffCurve,
-    #[error("the sender's key has small order, so anyone could make its signature")]
-    KeyOfSmallOrder,
-    #[error("its signature's S is not below the order of the subgroup")]
-    SignatureUnreduced,
-    #[error("its signature is not the sender's, for this payment on this chain")]
-    Signature,
-    #[error(transparent)]
-    Unsigned(#[from] crate::parts::signature::BadSignature),
-    #[error("account {index} has no key, so it cannot sign")]
-    NoKey { index: u32 },
-    #[error("its amount of {amount} has more than {} bits", crate::AMOUNT_BITS)]
-    Amount { amount: u64 },
-    #[error("its fee of {fee} has more than {} bits", crate::FEE_BITS)]
-    Fee { fee: u32 },
-    #[error("a request has no fee")]
-    FeeOnRequest,
-    #[error("it takes {amount}, and an exit must take the whole balance of {balance}")]
-    PartialExit { amount: u64, balance: u64 },
-    #[error("account {index} has a key already")]
-    HasKey { index: u32 },
-    #[error("its key is 0, which stands for no key")]
-    KeyOfZero,
-    #[error("account {index} would have a balance of more than {} bits", crate::AMOUNT_BITS)]
-    Balance { index: u32 },
-}
+/// A root and a payments hash, as a receipt's public inputs have them.
+pub type CheckpointWords = [Word; 2];

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use tutti_files::Ending;
 
-use crate::{Packable, json};
+use crate::Packable;
+use crate::operations::each_payment;
 
 /// How many payments may have been read and not yet packed.
 const PAYMENTS_WAITING_MAX: usize = 4096;
@@ -29,7 +30,7 @@ impl<R: Packable> Arrivals<R> {
         let ((sender, payments), (ringer, bell)) = (sync_channel(PAYMENTS_WAITING_MAX), sync_channel(1));
         std::thread::spawn(move || {
             let mut count = 0;
-            let read = json::each_payment::<R>(pipe, ending, |payment| {
+            let read = each_payment::<R>(pipe, ending, |payment| {
                 let is_wanted = sender.send(Ok(payment)).is_ok();
                 count += 1;
                 if count == (room / 2).clamp(PAYMENTS_ENOUGH_MIN, PAYMENTS_ENOUGH_MAX) {

@@ -8,6 +8,8 @@
 //!
 //! Each EIP-4844 blob holds 4,096 of the words. Nonces follow from the order, and signatures are not needed.
 
+use tutti_circuit::batch::WORD_BYTES;
+
 use crate::{DEPTH, Payment, PaymentField};
 
 /// How many bits of a word each record has. Two make a number below BLS12-381's order.
@@ -16,6 +18,11 @@ pub const RECORD_BITS: u32 = 127;
 pub const RECORD_MARK: u128 = 1 << 126;
 /// How many records one blob holds.
 pub const RECORDS_PER_BLOB: u32 = 2 * 4096;
+/// A blob's length.
+pub const BLOB_BYTES: usize = BLOB_WORDS * WORD_BYTES;
+pub(crate) const BLOB_WORDS: usize = 4096;
+/// The most records in a batch that are not payments. Settling each costs gas.
+pub const BRIDGE_RECORDS_MAX: u32 = 512;
 /// How many blobs one transaction may carry.
 pub const BLOBS_MAX: u32 = 6;
 /// The most payments in a batch that has blobs.

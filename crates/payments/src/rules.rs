@@ -7,29 +7,13 @@ use bytes::BufMut;
 use tutti_circuit::BatchError;
 use tutti_circuit::batch::{Reader, WORD_BYTES, to_word};
 
-use crate::cut::memory::{self, Access, Clock};
+use crate::clock::{self, Access, Clock};
 use crate::payment::shifted;
 use crate::signature::{Statement, verify_all};
-use crate::{Funds, Invalid, KIND, Payment, PaymentField, Signature};
+use crate::{Invalid, KIND, Leaf, Payment, PaymentField, Signature};
 
-/// A leaf of the tree: `H(H(keys[0], keys[1]), word)`.
-///
-/// In `payments` it is one account, with its key's `x` and `y`. In `rollup` it is two accounts, each with its key's `x`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Leaf<F> {
-    /// Both coordinates of one key, or the `x` of two.
-    pub keys: [F; 2],
-    /// Those of each account. The second are zeros if the leaf has only one.
-    pub funds: [Funds; 2],
-}
-
-/// `funds[0]`'s word, plus 2^128 times `funds[1]`'s.
-pub(crate) fn leaf_word<F: PaymentField>(funds: [Funds; 2]) -> F {
-    let [even, odd] = funds.map(|Funds { nonce, balance }| u128::from(nonce) | u128::from(balance) << 32);
-    let mut number = F::BigInt::default();
-    number.as_mut().copy_from_slice(&[even as u64, (even >> 64) as u64, odd as u64, (odd >> 64) as u64]);
-    F::from_bigint(number).expect("a word has 224 bits")
-}
+/// How many words each hash of [`absorb`] takes, beside the hash before it.
+pub(crate) const WORDS_PER_HASH: usize = 4;
 
 /// An operation in its slot, and the leaves that it finds. `None` is no account.
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +40,8 @@ pub trait Rules: Copy + Debug + Default + Eq + Send + Sync + 'static {
     const NOUN: &str;
     /// A leaf holds `2^LEAF_HEIGHT` accounts, and is that far above them.
     const LEAF_HEIGHT: usize;
+    /// Whether a contract's requests can change the keys and the total.
+    const HAS_BRIDGE: bool;
 
     /// The hash of keys, leaves, nodes and operations.
     fn hash(left: Self::Field, right: Self::Field) -> Self::Field;
@@ -91,6 +77,9 @@ pub trait Rules: Copy + Debug + Default + Eq + Send + Sync + 'static {
     /// Whether a batch gives its domain, and its slots carry that, the fees and the signatures' chain.
     #[doc(hidden)]
     const CARRIES_DOMAIN: bool;
+    /// The hash of each list of words. The lists have one length, which the circuit fixes, and is not zero.
+    #[doc(hidden)]
+    fn absorb(lists: &[Vec<Self::Field>]) -> Vec<Self::Field>;
     /// How long an operation is in a batch.
     #[doc(hidden)]
     const OPERATION_BYTES: usize;
@@ -129,6 +118,7 @@ impl<F: PaymentField> Rules for F {
     const KIND: &str = KIND;
     const NOUN: &str = "payment";
     const LEAF_HEIGHT: usize = 0;
+    const HAS_BRIDGE: bool = false;
     const CARRIES_DOMAIN: bool = false;
     const OPERATION_BYTES: usize = 20 + 3 * WORD_BYTES;
 
@@ -138,6 +128,16 @@ impl<F: PaymentField> Rules for F {
 
     fn hash_columns(left: &[F], right: &[F]) -> Vec<F> {
         F::constants().poseidon2.hash_columns(&[left, right])
+    }
+
+    fn absorb(lists: &[Vec<F>]) -> Vec<F> {
+        (0..lists[0].len()).step_by(WORDS_PER_HASH).fold(vec![F::ZERO; lists.len()], |so_far, start| {
+            let row = |(list, so_far): (&Vec<F>, F)| {
+                let word = |k| list.get(start + k).copied().unwrap_or(F::ZERO);
+                [so_far, word(0), word(1), word(2), word(3)]
+            };
+            clock::hash_rows(&Vec::from_iter(lists.iter().zip(so_far).map(row)))
+        })
     }
 
     fn empty(height: usize) -> F {
@@ -191,10 +191,10 @@ impl<F: PaymentField> Rules for F {
     }
 
     fn clocks(before: Clock<F>, moves: &[Move<F>], accesses: &[[Access<F>; 2]]) -> Vec<Clock<F>> {
-        let real = shifted::<F>(1, memory::REAL_SHIFT);
+        let real = shifted::<F>(1, clock::REAL_SHIFT);
         let rows = moves.iter().zip(accesses).map(|(Move { operation, .. }, [debit, credit])| {
-            let gaps = u64::from(debit.gap) | u64::from(credit.gap) << memory::TIME_BITS_MAX;
-            let data = operation.data() + shifted::<F>(gaps, memory::GAPS_SHIFT) + real;
+            let gaps = u64::from(debit.gap) | u64::from(credit.gap) << clock::TIME_BITS_MAX;
+            let data = operation.data() + shifted::<F>(gaps, clock::GAPS_SHIFT) + real;
             [data, debit.old, debit.new, credit.old, credit.new]
         });
         let tick = |clock: &mut Clock<F>, of_payment| {
@@ -202,6 +202,6 @@ impl<F: PaymentField> Rules for F {
             clock.time = clock.time.wrapping_add(2);
             Some(*clock)
         };
-        memory::hash_rows(&Vec::from_iter(rows)).into_iter().scan(before, tick).collect()
+        clock::hash_rows(&Vec::from_iter(rows)).into_iter().scan(before, tick).collect()
     }
 }

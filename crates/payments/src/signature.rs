@@ -1,6 +1,5 @@
 //! EdDSA over Poseidon, as circomlib has it, outside the circuit.
 
-mod curve;
 mod many;
 
 use ark_ec::twisted_edwards::Affine;
@@ -8,17 +7,13 @@ use ark_ec::{AffineRepr, CurveGroup};
 use ark_ff::{PrimeField, Zero};
 use tutti_circuit::batch::{from_word, to_word};
 
-pub(crate) use self::curve::{Curve, Exponents};
 #[cfg(test)]
 pub(crate) use self::many::verify_in_lanes;
 pub(crate) use self::many::{
     ROWS_MAX, ROWS_MIN, Statement, answers_in_lanes, multiples_of_base_in_lanes, sign_all, verify_all,
 };
 use crate::field::Exponent;
-use crate::{Invalid, PaymentField};
-
-/// Coordinates `x` and `y`, which may be off the curve.
-pub type Point<F> = [F; 2];
+use crate::{Invalid, PaymentField, Point};
 
 /// A signature, as it came: nothing about it has been checked.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

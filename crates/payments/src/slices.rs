@@ -1,12 +1,15 @@
 //! Which slice proves what, whether the tree is cut or not.
 
+mod map;
+
 use std::ops::Range;
 use std::sync::Arc;
 
 use tutti_circuit::SliceId;
 
-use crate::cut::Map;
-use crate::{Arrangement, Role};
+pub use self::map::Role;
+pub(crate) use self::map::{Counts, Map, time_bits, whole_steps};
+use crate::Arrangement;
 
 #[derive(Clone, Debug)]
 pub(crate) enum Slices {

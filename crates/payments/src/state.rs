@@ -4,7 +4,9 @@ mod bookkeeping;
 mod flat;
 mod pages;
 mod store;
+mod tile;
 mod tiles;
+mod write;
 
 use std::fmt;
 use std::path::Path;
@@ -13,14 +15,14 @@ use bytes::BufMut;
 use rayon::prelude::*;
 use tutti_circuit::batch::{Reader, to_word};
 
-use self::store::Opened;
-use self::tiles::{Raw, Tree};
-use crate::files::read;
-use crate::rules::{Leaf, Rules, leaf_word};
+use self::store::{Opened, Store};
+use self::tile::Raw;
+use self::tiles::Tree;
+use crate::disk::read;
+use crate::payment::leaf_word;
+use crate::rules::Rules;
 use crate::tree::{History, ROOT, Write};
-use crate::{
-    Account, Checkpoint, CheckpointWords, DEPTH, FileError, Funds, PackError, Packable, PaymentField, Snapshot, UndoLog,
-};
+use crate::{Account, Checkpoint, CheckpointWords, DEPTH, FileError, Funds, Leaf, PaymentField};
 
 const NAME_BYTES: usize = 16;
 
@@ -71,14 +73,6 @@ impl Funds {
 }
 
 impl<F: PaymentField> State<F> {
-    /// The state before the first payment. An account's index is its place in `accounts`.
-    pub fn genesis(accounts: Vec<Account<F>>, chain_id: u64) -> Result<Self, PackError> {
-        if accounts.len() > 1 << DEPTH {
-            return Err(PackError::TooManyAccounts { count: accounts.len() });
-        }
-        Ok(Self::of_leaves(accounts.into_par_iter().map(|account| account.leaf()).collect(), chain_id.into()))
-    }
-
     /// A copy of the accounts, by index.
     pub fn accounts(&self) -> Vec<Account<F>> {
         let leaves = (0..self.tally.accounts).into_par_iter().map(|index| self.tree.leaf(index));
@@ -91,12 +85,9 @@ impl<F: PaymentField> State<F> {
     }
 }
 
-impl<R: Packable> State<R> {
-    /// A state before any batch, whose tree starts with these leaves.
-    ///
-    /// # Panics
-    /// If they do not fit in the tree.
-    pub fn of_leaves(leaves: Vec<Leaf<R::Field>>, domain: u128) -> Self {
+impl<R: Rules> State<R> {
+    /// [`State::of_leaves`], with what those count.
+    pub(crate) fn of_counted_leaves(leaves: Vec<Leaf<R::Field>>, tally: Tally, domain: u128) -> Self {
         assert!(leaves.len() <= 1 << (DEPTH - R::LEAF_HEIGHT), "the leaves must fit in the tree");
         let hash_all = |(left, right): (Vec<_>, Vec<_>)| R::hash_columns(&left, &right);
         let key_hashes = hash_all(leaves.par_iter().map(|leaf| leaf.keys.into()).unzip());
@@ -110,8 +101,7 @@ impl<R: Packable> State<R> {
             Some(levels[height - R::LEAF_HEIGHT].get(index as usize).copied().unwrap_or(R::empty(height)))
         };
         let tree = Tree::of_nodes(node, |index| Some(leaves.get(index as usize).copied().unwrap_or_default()));
-        let (tally, tree) = (R::tally(&leaves), tree.expect("no node is missing"));
-        State::new(domain, tally, tree, R::Field::default())
+        State::new(domain, tally, tree.expect("no node is missing"), R::Field::default())
     }
 
     /// What signatures must name: the chain id in `payments`, and the contract's domain in `rollup`.
@@ -184,14 +174,6 @@ impl<R: Packable> State<R> {
         expect(opened.kind).and_then(|()| opened.into_state())
     }
 
-    /// Takes the file at `path` to this state, once its undo log holds the way back to `before`. It writes only what
-    /// differs. After a crash the file holds the old state or the new one, whole. If anything else may change that file,
-    /// hold its [`StateFile`](crate::StateFile) from before the load.
-    pub fn save(&self, path: &Path, before: &Snapshot) -> Result<(), FileError> {
-        UndoLog::of_rules::<R>(path).record(before, self)?;
-        self.write_once(path, before.state(), || true)
-    }
-
     /// [`State::save`], with no record.
     pub(crate) fn write(&self, path: &Path) -> Result<(), FileError> {
         self.write_once(path, None, || true)
@@ -212,19 +194,26 @@ impl<R: Packable> State<R> {
         if head(&Self::open(path)?) == head(self) {
             self.check()
         } else {
-            store::update(path, self, likely, may_commit)
+            write::update(path, self, likely, may_commit)
         }
     }
 
     /// Writes a new file in the place of whatever is at `path`.
     pub(crate) fn write_afresh(&self, path: &Path) -> Result<(), FileError> {
-        store::create(path, self)
+        write::create(path, self)
     }
-}
 
-impl<R: Rules> State<R> {
     fn new(domain: u128, tally: Tally, tree: Tree<R>, payments_hash: R::Field) -> Self {
         State { domain, tally, tree, payments_hash: Raw::of(payments_hash) }
+    }
+
+    fn stored(
+        domain: u128,
+        tally: Tally,
+        Checkpoint { root, payments_hash }: Checkpoint<R::Field>,
+        store: Store,
+    ) -> Self {
+        State::new(domain, tally, Tree::stored(root, store), payments_hash)
     }
 
     pub(crate) fn payments_hash(&self) -> R::Field {

@@ -5,7 +5,7 @@ use std::sync::OnceLock;
 
 use rayon::prelude::*;
 
-use crate::rules::leaf_word;
+use crate::payment::leaf_word;
 use crate::{DEPTH, Funds, Leaf, PaymentField, Rules};
 
 /// A node's height above the accounts, and its place among the nodes of that height.

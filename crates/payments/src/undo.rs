@@ -23,9 +23,8 @@ use tutti_circuit::batch::Word;
 use tutti_files::{Draft, follow_links};
 
 use self::record::{Record, Side};
-use crate::files::{create_folder, read, read_operations, replace};
-use crate::overlay::Overlay;
-use crate::{FileError, Packable, Rewound, State};
+use crate::disk::{create_folder, read, replace};
+use crate::{CheckpointWords, FileError, Overlay, Packable, State, read_operations};
 
 /// The file in the log's folder that has the first state, until the state has a file of its own.
 const GENESIS: &str = "genesis";
@@ -36,9 +35,6 @@ const TRIAL: &str = "unchecked";
 /// The extension of the note that a batch with the same end had another start.
 const CUT: &str = "cut";
 
-/// A root and a payments hash, as a receipt's public inputs have them.
-pub type CheckpointWords = [Word; 2];
-
 /// Where a rewind goes.
 #[derive(Clone, Copy, Debug)]
 pub enum Target {
@@ -48,6 +44,18 @@ pub enum Target {
     Back(usize),
     /// To the genesis, which is the oldest checkpoint unless the log has been pruned.
     Oldest,
+}
+
+/// What a rewind has done.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Rewound {
+    /// Where the state is now.
+    pub checkpoint: CheckpointWords,
+    /// The [kept](crate::Packed::kept) payments of the batches that it has undone, the oldest first.
+    pub kept: Vec<PathBuf>,
+    /// Those of other batches that started where it has been: one whose packer died at the seal, or that was undone earlier.
+    /// Each is followed by those that go on from it.
+    pub abandoned: Vec<PathBuf>,
 }
 
 /// A state as it was, to work out later what a batch has changed.
@@ -67,6 +75,14 @@ impl<R: Packable> State<R> {
     /// Take one before packing, for [`State::save`].
     pub fn snapshot(&self) -> Snapshot {
         Snapshot { checkpoint: self.checkpoint_words(), state: Box::new(self.clone()) }
+    }
+
+    /// Takes the file at `path` to this state, once its undo log holds the way back to `before`. It writes only what
+    /// differs. After a crash the file holds the old state or the new one, whole. If anything else may change that file,
+    /// hold its [`StateFile`](crate::StateFile) from before the load.
+    pub fn save(&self, path: &Path, before: &Snapshot) -> Result<(), FileError> {
+        UndoLog::of_rules::<R>(path).record(before, self)?;
+        self.write_once(path, before.state(), || true)
     }
 }
 

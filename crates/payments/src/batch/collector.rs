@@ -5,10 +5,10 @@ use tutti_circuit::batch::{WORD_BYTES, to_word};
 
 use super::Collected;
 use super::late::put_accesses;
-use crate::cut::Map;
+use crate::PaymentField;
 use crate::cut::memory::{Products, Tuples};
-use crate::gadgets::{Evaluation, Tally, timing};
-use crate::{Design, PaymentField};
+use crate::gadgets::{Evaluation, Gates, Tally, timing};
+use crate::slices::Map;
 
 /// The products, the evaluation, the tally, the time, and how many slots are fed.
 const START_BYTES_MAX: usize = (4 + 5 + 2) * WORD_BYTES + 4 + 4;
@@ -55,7 +55,7 @@ impl<F: PaymentField> Collector<F> {
     }
 
     /// The tally after all of the collector's rows.
-    pub fn tally<R: Design<Field = F>>(&self, map: &Map, point: F, mut tally: Tally<F>) -> Tally<F> {
+    pub fn tally<R: Gates<Field = F>>(&self, map: &Map, point: F, mut tally: Tally<F>) -> Tally<F> {
         let steps = [map.counts.steps_per_collector(), map.counts.per_slice].map(|count| count as usize);
         tally.add::<R>(steps, map.time_bits(), &self.timings);
         tally.extend(point, &self.bridge_list);

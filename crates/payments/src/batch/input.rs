@@ -7,7 +7,7 @@ use tutti_circuit::{BatchError, SliceId};
 
 use super::late::read_accesses;
 use super::{Section, Sizes, read_checkpoint, read_clock};
-use crate::cut::memory::{Access, Clock};
+use crate::clock::{Access, Clock};
 use crate::rules::Move;
 use crate::slices::Slices;
 use crate::{Checkpoint, Role, Rules};

@@ -16,8 +16,9 @@ use tutti_circuit::batch::{Reader, WORD_BYTES, malformed, open_input, to_word};
 use tutti_circuit::{BatchError, Shape};
 
 use super::{put_clock, read_clock};
-use crate::cut::Map;
-use crate::cut::memory::{Access, Change, Clock};
+use crate::clock::{Access, Clock};
+use crate::cut::memory::Change;
+use crate::slices::Map;
 use crate::{Cut, DEPTH, PaymentField, Rules};
 
 pub(super) const ACCESS_BYTES: usize = 8 + 2 * WORD_BYTES;

@@ -27,6 +27,7 @@ mod collector;
 mod input;
 mod late;
 mod note;
+pub(crate) mod replay;
 mod section;
 mod split;
 mod top;
@@ -43,7 +44,7 @@ use tutti_circuit::BatchError;
 use tutti_circuit::batch::{HEADER_BYTES, Header, Reader, WORD_BYTES, malformed, to_word};
 pub(crate) use write::Writer;
 
-use crate::cut::memory::Clock;
+use crate::clock::Clock;
 use crate::{Checkpoint, PaymentField, Rules};
 
 /// Bounds what a worker replays to reach its own first payment.

@@ -15,7 +15,8 @@ use tutti_circuit::BatchError;
 use tutti_circuit::batch::{Reader, WORD_BYTES};
 
 use super::Section;
-use crate::cut::memory::{Access, Memory};
+use crate::clock::Access;
+use crate::cut::memory::Memory;
 use crate::tree::Place;
 use crate::{Cut, Rules};
 

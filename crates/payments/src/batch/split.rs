@@ -9,13 +9,16 @@ use tutti_circuit::{BatchError, SliceId, Split, Splitter};
 use super::late::{ACCESS_BYTES, put_accesses};
 use super::section::{KEY_WORDS_PER_PAYMENT_MAX, read_records};
 use super::top::Top;
-use super::{CHECKPOINT_BYTES, END, NOTE, PADDING, PLACE_BYTES, SIZES_BYTES, Section, Sizes};
-use super::{binding, end_bytes, header, note, public_inputs, put_checkpoint, put_clock, read_checkpoint, start_bytes};
-use crate::cut::memory::Clock;
+use super::{
+    CHECKPOINT_BYTES, END, NOTE, PADDING, PLACE_BYTES, SIZES_BYTES, Section, Sizes, binding, end_bytes, header, note,
+    public_inputs, put_checkpoint, put_clock, read_checkpoint, start_bytes,
+};
+use crate::clock::Clock;
+use crate::gadgets::Gates;
 use crate::slices::Slices;
-use crate::{Checkpoint, DOMAIN_BITS, Design, Role};
+use crate::{Checkpoint, DOMAIN_BITS, Role};
 
-pub(crate) struct PaymentsSplitter<R: Design> {
+pub(crate) struct PaymentsSplitter<R: Gates> {
     slices: Slices,
     /// If the tree is cut.
     top: Option<Top<R>>,
@@ -51,7 +54,7 @@ pub(crate) struct PaymentsSplitter<R: Design> {
     inputs: Vec<Bytes>,
 }
 
-impl<R: Design> Splitter<R::Field> for PaymentsSplitter<R> {
+impl<R: Gates> Splitter<R::Field> for PaymentsSplitter<R> {
     fn advance(&mut self, body: &[u8]) -> Result<Vec<(SliceId, Bytes)>, BatchError> {
         self.read(body)?;
         let given = self.inputs.len();
@@ -90,7 +93,7 @@ impl<R: Design> Splitter<R::Field> for PaymentsSplitter<R> {
     }
 }
 
-impl<R: Design> PaymentsSplitter<R> {
+impl<R: Gates> PaymentsSplitter<R> {
     pub fn new(slices: Slices, chain_id: u64) -> Self {
         PaymentsSplitter {
             top: slices.map().cloned().map(Top::new),
@@ -300,7 +303,7 @@ impl<R: Design> PaymentsSplitter<R> {
 }
 
 /// A checkpoint, and the clock if the tree is cut, as an input has them.
-fn state<R: Design>(checkpoint: Checkpoint<R::Field>, clock: Option<Clock<R::Field>>) -> Vec<u8> {
+fn state<R: Gates>(checkpoint: Checkpoint<R::Field>, clock: Option<Clock<R::Field>>) -> Vec<u8> {
     let mut bytes = Vec::new();
     put_checkpoint(&mut bytes, checkpoint);
     clock.into_iter().for_each(|clock| put_clock::<R>(&mut bytes, clock));

@@ -12,11 +12,12 @@ use tutti_circuit::{BatchError, Split};
 use super::collector::Collector;
 use super::late::Branch;
 use super::{Collected, HeadInput, Section, TreeInput, note, public_inputs};
-use crate::cut::Map;
-use crate::cut::memory::{Access, Change, Clock, Memory, Products, Tuples};
-use crate::gadgets::{Evaluation, Tally};
-use crate::replay::entry_values;
-use crate::{Checkpoint, DEPTH, Design, tree};
+use crate::batch::replay::entry_values;
+use crate::clock::{Access, Clock};
+use crate::cut::memory::{Change, Memory, Products, Tuples};
+use crate::gadgets::{Evaluation, Gates, Tally};
+use crate::slices::Map;
+use crate::{Checkpoint, DEPTH, tree};
 
 /// Sections with no note wait until they span this many slots. Fewer would leave vector lanes empty, and more would leave the cache.
 const WAITING_SLOTS_MAX: u64 = 2048;
@@ -24,7 +25,7 @@ const WAITING_SLOTS_MAX: u64 = 2048;
 /// A section's accesses, and the clock after it.
 pub(super) type Played<F> = (Vec<[Access<F>; 2]>, Clock<F>);
 
-pub(super) struct Top<R: Design> {
+pub(super) struct Top<R: Gates> {
     map: Arc<Map>,
     memory: Memory<R::Field>,
     /// The words of the note that the next part has, if it has one for this cut.
@@ -41,7 +42,7 @@ pub(super) struct Top<R: Design> {
     ends: Vec<(R::Field, Clock<R::Field>)>,
 }
 
-impl<R: Design> Top<R> {
+impl<R: Gates> Top<R> {
     pub fn new(map: Arc<Map>) -> Self {
         Top {
             memory: Memory::new(map.cut, 0),

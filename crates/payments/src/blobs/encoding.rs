@@ -9,28 +9,8 @@ use ark_poly::{EvaluationDomain, Radix2EvaluationDomain};
 use rayon::prelude::*;
 use tutti_circuit::batch::{WORD_BYTES, from_word, to_word};
 
-use crate::Packable;
-use crate::record::{BLOBS_MAX, RECORD_BITS, RECORDS_PER_BLOB, words};
-
-/// A blob's length.
-pub const BLOB_BYTES: usize = BLOB_WORDS * WORD_BYTES;
-pub(super) const BLOB_WORDS: usize = 4096;
-
-/// Why some bytes are not the blobs of a batch. Blobs, words and records count from 0.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[allow(missing_docs, reason = "the messages say it all")]
-pub enum BlobError {
-    #[error("it has {bytes} bytes, and a batch has up to {BLOBS_MAX} whole blobs of {BLOB_BYTES}")]
-    Length { bytes: usize },
-    #[error("element {element} of blob {blob} is not below the field's modulus")]
-    OutsideField { blob: usize, element: usize },
-    #[error("word {word} is too large to be two records")]
-    WordTooLarge { word: usize },
-    #[error("record {record} is neither a payment nor part of the zeros at the end")]
-    NoPayment { record: usize },
-    #[error("blob {blob} has no payments")]
-    EmptyBlob { blob: usize },
-}
+use crate::record::{BLOB_WORDS, BLOBS_MAX, RECORD_BITS, RECORDS_PER_BLOB, words};
+use crate::{BLOB_BYTES, BlobError, Packable};
 
 /// The fewest blobs that hold these [records](crate::Payment::record), one after another.
 pub fn encode_blobs(records: &[u128]) -> Vec<u8> {

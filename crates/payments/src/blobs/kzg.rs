@@ -12,8 +12,8 @@ use ark_poly::{EvaluationDomain, Radix2EvaluationDomain};
 use rayon::prelude::*;
 use tutti_kernels::{Bases, divide_by_linear};
 
-use super::encoding::BLOB_WORDS;
 use crate::field::on_threads_of_its_own;
+use crate::record::BLOB_WORDS;
 
 /// A point as Ethereum writes it: `x`, big-endian, under three flags.
 pub(super) type PointBytes = [u8; 48];

@@ -5,7 +5,6 @@
 
 mod encoding;
 mod kzg;
-mod rebuild;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -20,12 +19,11 @@ use sha3::{Digest as _, Keccak256};
 use tutti_circuit::batch::{WORD_BYTES, Word, from_word, to_word};
 use tutti_files::{Access, Output, folder_of, follow_links, sync_folder};
 
-use self::encoding::BLOB_WORDS;
-pub use self::encoding::{BLOB_BYTES, BlobError, decode_blobs, decode_records, encode_blobs};
+pub use self::encoding::{decode_blobs, decode_records, encode_blobs};
 use self::kzg::PointBytes;
-pub use self::rebuild::{rebuild_files, rebuild_rollup};
-use crate::files::{create_folder, read};
-use crate::{FileError, RECORDS_PER_BLOB, words};
+use crate::disk::{create_folder, read};
+use crate::record::BLOB_WORDS;
+use crate::{BlobError, FileError, RECORDS_PER_BLOB, words};
 
 /// The first byte of a blob's versioned hash.
 const KZG_VERSION: u8 = 1;

@@ -7,73 +7,13 @@ use rustc_hash::FxHashMap;
 use tutti_kernels::{Formula, running_product};
 
 use super::Cut;
+use crate::clock::{Access, Clock, TIME_SHIFT, packed, times_per_word};
 use crate::field::{over_radix, radix};
 use crate::rules::Move;
 use crate::tree::Place;
-use crate::{DEPTH, Design, PaymentField, Rules};
+use crate::{PaymentField, Rules};
 
-/// A *tag* is `entry + 2^TIME_SHIFT·time`.
-pub(crate) const TIME_SHIFT: u32 = DEPTH as u32;
-/// No time, and so no gap, has more bits.
-pub(crate) const TIME_BITS_MAX: u32 = 32;
-/// The digest takes a payment's data, and above that its two gaps and the bit `real`.
-pub(crate) const GAPS_SHIFT: u32 = 160;
-pub(crate) const REAL_SHIFT: u32 = GAPS_SHIFT + 2 * TIME_BITS_MAX;
 const TUPLES_PER_ROW: usize = 8;
-
-/// How many times make a word. The word is below the field's order, so it has one reading.
-pub(crate) fn times_per_word<F: PaymentField>(time_bits: u32) -> usize {
-    ((F::MODULUS_BIT_SIZE - 1) / time_bits) as usize
-}
-
-/// The word whose digits of so many bits are these, the highest first.
-pub(crate) fn packed<F: PaymentField>(digits: impl Iterator<Item = u64>, bits: u32) -> F {
-    let word = digits.fold(F::BigInt::default(), |word, digit| word << bits | F::BigInt::from(digit));
-    F::from_bigint(word).expect("a word is below the order")
-}
-
-/// What passes from one payment to the next, beside the payments hash.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Clock<F> {
-    /// A running hash of the batch's accesses.
-    pub digest: F,
-    /// That of the latest access.
-    pub time: u32,
-    /// A running hash of the signatures' challenges. Only `rollup` has this and the rest.
-    pub chain: F,
-    /// How many slots the chain has taken. Unlike the digest, it takes padding too.
-    pub slots: u64,
-    /// The batch's fees so far, in gwei.
-    pub fees: u64,
-    /// What the batch's signatures must name.
-    pub domain: u128,
-}
-
-/// A debit's or a credit's change to an entry.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Access<F> {
-    pub entry: u32,
-    /// How many times lie between the entry's last write and this one.
-    pub gap: u32,
-    pub old: F,
-    pub new: F,
-}
-
-impl<F: PaymentField> Access<F> {
-    /// The tag and the value of a payment's two reads and two writes, in turns. `time` is that before the payment.
-    pub fn tuples([debit, credit]: [Self; 2], time: u32) -> [[F; 2]; 4] {
-        let of = |access: Self, now: i64| {
-            let read = [tag(access.entry, now - i64::from(access.gap) - 1), access.old];
-            [read, [tag(access.entry, now), access.new]]
-        };
-        let ([a, b], [c, d]) = (of(debit, i64::from(time) + 1), of(credit, i64::from(time) + 2));
-        [a, b, c, d]
-    }
-}
-
-fn tag<F: PaymentField>(entry: u32, time: i64) -> F {
-    F::from(i64::from(entry) + (time << TIME_SHIFT))
-}
 
 /// The old value and the new of each access that `payments` make. `node` gives the tree at each time from their start.
 pub(crate) fn values<R: Rules>(
@@ -151,7 +91,7 @@ impl<F: PaymentField> Memory<F> {
     }
 
     /// For each branch, the hash of its entries' last times.
-    pub fn times_hashes<R: Design<Field = F>>(&self, time_bits: u32) -> Vec<F> {
+    pub fn times_hashes<R: Rules<Field = F>>(&self, time_bits: u32) -> Vec<F> {
         let word = |entries: &[Change<F>]| packed(entries.iter().map(|entry| entry.time.into()), time_bits);
         // Branches that are untouched have one hash, and in a tree with few accounts they are most.
         let (mut lists, mut places) = (Vec::new(), FxHashMap::default());
@@ -190,7 +130,7 @@ impl<T: Copy> Products<T> {
 
 impl<F: PaymentField> Products<F> {
     /// Draws a batch's challenge from the words that the head hashes.
-    pub fn start<R: Design<Field = F>>(words: Vec<F>) -> Self {
+    pub fn start<R: Rules<Field = F>>(words: Vec<F>) -> Self {
         let r = R::absorb(&[words])[0];
         Products { r, s: R::hash(r, r), reads: F::ONE, writes: F::ONE }
     }
@@ -242,9 +182,4 @@ impl<F: PaymentField> Tuples<F> {
             values.push(value);
         }
     }
-}
-
-pub(crate) fn hash_rows<F: PaymentField>(rows: &[[F; 5]]) -> Vec<F> {
-    let columns: [Vec<F>; 5] = std::array::from_fn(|k| rows.iter().map(|row| row[k]).collect());
-    F::constants().poseidon5.hash_columns(&columns.each_ref().map(Vec::as_slice))
 }

@@ -12,25 +12,17 @@
 //! The entries are a [memory](memory) that each slot reads and writes twice. *Collectors* and tree slices multiply the
 //! fingerprints of all reads, and of all writes, and the two products must agree. docs/internals/cut-tree.md says why that is sound.
 
-mod choose;
-mod late;
-mod layout;
-mod map;
 pub(crate) mod memory;
 #[cfg(test)]
 pub(crate) mod tests;
 
-pub(crate) use late::LateSlices;
-pub(crate) use layout::CutKinds;
-pub use map::Role;
-pub(crate) use map::{Counts, Map, time_bits};
 use serde::{Deserialize, Serialize};
 
 use crate::tree::Place;
 use crate::{DEPTH, Invalid};
 
 /// Bounds what a packer and a leader keep for each open batch, at about 140 bytes an entry.
-const ENTRIES_LOG2_MAX: u8 = 18;
+pub(crate) const ENTRIES_LOG2_MAX: u8 = 18;
 
 /// Where a circuit cuts the tree of accounts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,11 +9,15 @@ use tutti_circuit::batch::{Word, to_word};
 use tutti_files::{Access, Draft, Ending, Sink, Transaction};
 
 use super::saving::Saving;
-use super::{AnyState, FileError, NO_DOMAIN, create_folder, json_error, not_payments, open_rollup, read};
+use super::{AnyState, NO_DOMAIN, not_payments, open_rollup};
+use crate::disk::{create_folder, json_error, read};
 use crate::genesis::Purpose;
+use crate::operations::parse_batch;
 use crate::pipe::Arrivals;
 use crate::state::check_before_saving;
-use crate::{Blobs, Invalid, PackError, Packable, Packer, Packing, Sealed, State, StateFile, UndoLog, batch, json};
+use crate::{
+    Blobs, FileError, Invalid, PackError, Packable, Packer, Packing, Sealed, State, StateFile, UndoLog, batch,
+};
 
 /// From so many payments on, the state's save starts before the seal. If the batch then cannot be written, the file keeps
 /// the old state, but its free pages have changed. A smaller batch would gain only milliseconds.
@@ -119,7 +123,7 @@ fn pack<R: Packable>(
     let room = packing.slots_max() as usize;
     let (input, packing) = match payments {
         Source::File(path) => {
-            let payments = json::parse_batch::<R>(&read(path)?).map_err(json_error(path))?;
+            let payments = parse_batch::<R>(&read(path)?).map_err(json_error(path))?;
             let packing = packing.for_payments::<R>(payments.len());
             (Input::Whole(payments), packing)
         }

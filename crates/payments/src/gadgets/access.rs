@@ -4,7 +4,7 @@ use tutti_circuit::{Builder, Gate, Variable};
 
 use super::{Bits, hash};
 use crate::PaymentField;
-use crate::cut::memory::{Clock, GAPS_SHIFT, REAL_SHIFT, TIME_BITS_MAX, TIME_SHIFT};
+use crate::clock::{Clock, GAPS_SHIFT, REAL_SHIFT, TIME_BITS_MAX, TIME_SHIFT};
 use crate::payment::shifted;
 use crate::poseidon::input;
 

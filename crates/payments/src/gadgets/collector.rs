@@ -2,9 +2,9 @@
 
 use tutti_circuit::{BatchValues, Builder, Gate, Step, Variable};
 
-use super::{Evaluation, TALLY_VALUES, Tally, binding};
+use super::{Evaluation, Gates, TALLY_VALUES, Tally, binding};
+use crate::PaymentField;
 use crate::cut::memory::Products;
-use crate::{Design, PaymentField};
 
 /// How many values a slot shares for its accesses: the tag and the value of two reads and two writes.
 pub(crate) const TUPLE_VALUES: usize = 8;
@@ -19,7 +19,7 @@ pub(crate) fn collected_values(blobs: bool, tally: bool) -> usize {
 /// Only a tally's rows have fifth powers.
 ///
 /// Nothing here limits what is shared. All but the tuples must each be a copy of a slot's own, or of zero.
-pub(crate) fn collector_step<R: Design>(slots: u32, blobs: bool, time_bits: u32) -> Step<R::Field> {
+pub(crate) fn collector_step<R: Gates>(slots: u32, blobs: bool, time_bits: u32) -> Step<R::Field> {
     let mut builder = Builder::new();
     let mut products = Products::given(&mut builder);
     let mut evaluation = blobs.then(|| Evaluation::given(&mut builder));

@@ -5,6 +5,7 @@ mod binding;
 mod collector;
 pub(crate) mod curve;
 mod eddsa;
+mod gates;
 mod rows;
 mod slot;
 mod tally;
@@ -17,7 +18,8 @@ use ark_ff::BigInteger;
 pub(crate) use binding::{CARRIED_COUNT, Evaluation, SHARED_PER_SLOT, binding_step};
 pub(crate) use collector::{TUPLE_VALUES, collected_values, collector_step};
 pub(crate) use eddsa::{SignatureInputs, Signed, signature_step};
-pub(crate) use rows::{Rows, StepRows};
+pub(crate) use gates::{Gates, StepRows, slot_state};
+pub(crate) use rows::Rows;
 #[cfg(test)]
 pub(crate) use slot::Leg;
 pub(crate) use slot::{Checked, Slot, SlotInputs, any_slot_step, slot_step};
@@ -27,9 +29,7 @@ use tutti_circuit::{Builder, Gate, UNUSED, Variable};
 
 use crate::PaymentField;
 use crate::poseidon::{Input, input};
-
-/// How many words each hash of [`absorb`] takes, beside the hash before it.
-pub(crate) const WORDS_PER_HASH: usize = 4;
+use crate::rules::WORDS_PER_HASH;
 
 pub(crate) fn hash<F: PaymentField>(builder: &mut Builder<F>, left: Input<F>, right: Input<F>) -> Variable {
     F::constants().poseidon2.gadget(builder, &[left, right])

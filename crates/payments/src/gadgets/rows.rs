@@ -2,12 +2,12 @@
 
 use std::marker::PhantomData;
 
-use tutti_circuit::{Builder, Step, Variable};
+use tutti_circuit::{Builder, Variable};
 
 use super::tally::timings_per_word;
-use super::{Checked, collector_step, head_step};
-use crate::cut::memory::{TIME_BITS_MAX, times_per_word};
-use crate::{Cut, DEPTH, Design, Params, PaymentField};
+use super::{Checked, Gates, StepRows, collector_step, head_step};
+use crate::clock::{TIME_BITS_MAX, times_per_word};
+use crate::{Cut, DEPTH, Params, PaymentField};
 
 /// The steps of this cut are built, and the others' rows are counted from theirs.
 const SMALLEST: Cut = Cut { height: 1, entries_log2: 1, branch_log2: 1 };
@@ -17,28 +17,6 @@ const ENTRY_ROWS: usize = 16;
 const BRANCH_PORTS: usize = 4;
 /// The rows of the five values that a tree slice carries.
 const TREE_SLICE_ROWS: usize = 20;
-
-/// The rows of a slice of steps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct StepRows {
-    pub once: usize,
-    pub each: usize,
-}
-
-impl StepRows {
-    pub fn of<F: PaymentField>(step: &Step<F>) -> Self {
-        StepRows { once: step.rows(0), each: step.rows(1) - step.rows(0) }
-    }
-
-    /// How many steps fit in a slice, unless none does.
-    pub fn count_max(self, rows_log2: u32) -> Option<u32> {
-        Some(((1usize << rows_log2).saturating_sub(self.once) / self.each) as u32).filter(|&count| count > 0)
-    }
-
-    fn plus(self, rows: usize) -> Self {
-        StepRows { each: self.each + rows, ..self }
-    }
-}
 
 pub(crate) struct Rows<R> {
     pub signature: StepRows,
@@ -56,7 +34,7 @@ pub(crate) struct Rows<R> {
     design: PhantomData<R>,
 }
 
-impl<R: Design> Rows<R> {
+impl<R: Gates> Rows<R> {
     pub fn new(params: Params) -> Self {
         let slot = |checked, cut| StepRows::of(&R::slot_step(params, checked, Some((cut, 1))).0);
         let hash_slot = slot(Checked::InAPlainSlice, SMALLEST);
@@ -76,7 +54,7 @@ impl<R: Design> Rows<R> {
         }
     }
 
-    /// Those of [`Design::SLOTS_PER_STEP`] slots.
+    /// Those of [`Gates::SLOTS_PER_STEP`] slots.
     pub fn slot(&self, cut: Cut, time_bits: u32, checked: Checked) -> StepRows {
         let smallest = if checked == Checked::InTheSlot { self.whole_slot } else { self.hash_slot };
         let of_numbers =
@@ -127,7 +105,7 @@ mod tests {
     use super::*;
     use crate::gadgets::branch_step;
 
-    fn compare<R: Design>(blobs: bool, [height, entries_log2, branch_log2]: [u8; 3], bits: u32, sizes: u32) {
+    fn compare<R: Gates>(blobs: bool, [height, entries_log2, branch_log2]: [u8; 3], bits: u32, sizes: u32) {
         let params = Params { blobs, ..Params::new(0, 0, None) };
         let (rows, cut) = (Rows::<R>::new(params), Cut { height, entries_log2, branch_log2 });
         for checked in [Checked::InTheSlot, Checked::InAPlainSlice] {

@@ -5,10 +5,10 @@ use tutti_circuit::{BatchValues, Builder, Gate, Step, UNUSED, Variable};
 use super::access::Accesses;
 use super::eddsa::{Claim, SignatureInputs, Signed};
 use super::{Bits, hash};
+use crate::filled::{Filled, Played};
 use crate::payment::{domain, shifted};
 use crate::poseidon::{Input, input};
 use crate::record::{AMOUNT_SHIFT, TO_SHIFT};
-use crate::replay::{Filled, Played};
 use crate::signature::challenge;
 use crate::{Checkpoint, Cut, DEPTH, PaymentField, RECORD_MARK, Signature};
 

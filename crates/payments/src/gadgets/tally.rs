@@ -7,9 +7,10 @@
 use ark_ff::PrimeField;
 use tutti_circuit::{Builder, Gate, Variable};
 
-use crate::cut::memory::{packed, times_per_word};
+use super::Gates;
+use crate::PaymentField;
+use crate::clock::{packed, times_per_word};
 use crate::payment::shifted;
-use crate::{Design, PaymentField};
 
 /// A slot shares these for the tally: its timing, whether it is in the bridge list, and a sign-up's key or zero.
 pub(crate) const TALLY_VALUES: usize = 3;
@@ -46,7 +47,7 @@ pub(super) fn timings_per_word<F: PaymentField>(time_bits: u32) -> usize {
 
 impl<F: PaymentField> Tally<F> {
     /// What so many steps of `per_step` slots do. The slots after `timings` are padding, or are not fed.
-    pub fn add<R: Design<Field = F>>(&mut self, [steps, per_step]: [usize; 2], time_bits: u32, timings: &[u64]) {
+    pub fn add<R: Gates<Field = F>>(&mut self, [steps, per_step]: [usize; 2], time_bits: u32, timings: &[u64]) {
         let words = |timings: &[u64]| {
             let mut timings = timings.to_vec();
             timings.resize(per_step, 0);
@@ -70,7 +71,7 @@ impl Tally<Variable> {
     }
 
     /// The tally after one step's slots. Each is its record, and its [`TALLY_VALUES`].
-    pub(super) fn after<R: Design>(
+    pub(super) fn after<R: Gates>(
         self,
         builder: &mut Builder<R::Field>,
         point: Variable,

@@ -15,7 +15,7 @@ use super::{Bits, Checked, Leg, Slot, SlotInputs, curve, signature_step, slot_st
 use crate::field::{Exponent, hash};
 use crate::payment::{domain, shifted};
 use crate::signature::{Statement, challenge, multiples_of_base, reduced, small_order_points, verify_in_lanes};
-use crate::traffic::{test_keys, test_secret};
+use crate::test_accounts::{test_keys, test_secret};
 use crate::tree::{self, Place, ROOT};
 use crate::{Checkpoint, DEPTH, Funds, Invalid, Payment, PaymentField, Point, Signature};
 

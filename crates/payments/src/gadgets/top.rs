@@ -8,10 +8,11 @@
 use ark_ff::{AdditiveGroup, Field, Zero};
 use tutti_circuit::{BatchValues, Builder, Gate, Step, UNUSED, Variable};
 
-use super::{Bits, Evaluation};
-use crate::cut::memory::{Products, TIME_SHIFT, times_per_word};
+use super::{Bits, Evaluation, Gates};
+use crate::clock::{TIME_SHIFT, times_per_word};
+use crate::cut::memory::Products;
 use crate::payment::shifted;
-use crate::{Cut, DEPTH, Design, PaymentField};
+use crate::{Cut, DEPTH, PaymentField};
 
 /// One place in both trees.
 #[derive(Clone, Copy, Default)]
@@ -40,7 +41,7 @@ pub(crate) struct EntryInputs {
 
 /// The rows of a branch. The step carries the [`Products`], and then the number of its first entry.
 /// It shares its old root, its new root, the sum of its last times, and their hash.
-pub(crate) fn branch_step<R: Design>(cut: Cut, time_bits: u32) -> (Step<R::Field>, BranchInputs) {
+pub(crate) fn branch_step<R: Gates>(cut: Cut, time_bits: u32) -> (Step<R::Field>, BranchInputs) {
     let mut builder = Builder::new();
     let (mut products, mut number) = (Products::given(&mut builder), builder.input());
     let state_in = [&products.carried()[..], &[number]].concat();
@@ -109,12 +110,12 @@ pub(crate) struct Head {
 }
 
 /// Two checkpoints; with blobs the point, the value and the count; with a tally the domain, the fees and the bridge's value.
-pub(crate) fn public_inputs<R: Design>(blobs: bool) -> u32 {
+pub(crate) fn public_inputs<R: Gates>(blobs: bool) -> u32 {
     4 + 3 * u32::from(blobs) + 3 * u32::from(R::HAS_TALLY)
 }
 
 /// The rows of slice 0. It reserves the public inputs, and shares all of the [`Head`] but its `nodes` and its `path`.
-pub(crate) fn head_step<R: Design>(cut: Cut, sizes: u32, blobs: bool) -> (Step<R::Field>, Head) {
+pub(crate) fn head_step<R: Gates>(cut: Cut, sizes: u32, blobs: bool) -> (Step<R::Field>, Head) {
     let mut builder = Builder::new();
     let mut constant =
         |value| builder.labelled("starts", |builder| builder.compute(Gate::ZERO.qk(value), UNUSED, UNUSED));
@@ -188,7 +189,7 @@ pub(crate) fn head_step<R: Design>(cut: Cut, sizes: u32, blobs: bool) -> (Step<R
 }
 
 /// The root above a power of two of leaves, and each node's [`Node::given`], by number.
-fn hash_up<R: Design>(builder: &mut Builder<R::Field>, leaves: &[Node]) -> (Node, Vec<Variable>) {
+fn hash_up<R: Gates>(builder: &mut Builder<R::Field>, leaves: &[Node]) -> (Node, Vec<Variable>) {
     let mut nodes = [&vec![Node::default(); leaves.len()], leaves].concat();
     for number in (1..leaves.len()).rev() {
         let (left, right) = (nodes[2 * number], nodes[2 * number + 1]);
@@ -198,7 +199,7 @@ fn hash_up<R: Design>(builder: &mut Builder<R::Field>, leaves: &[Node]) -> (Node
     (nodes[1], nodes.iter().map(|node| node.given).collect())
 }
 
-fn parent<R: Design>(builder: &mut Builder<R::Field>, [left, right]: [[Variable; 2]; 2], times: Variable) -> Node {
+fn parent<R: Gates>(builder: &mut Builder<R::Field>, [left, right]: [[Variable; 2]; 2], times: Variable) -> Node {
     let hashes = builder.labelled("node", |builder| [0, 1].map(|k| R::hash_rows(builder, left[k], right[k])));
     let given = builder.input();
     let shift = builder.hint(&[times, given, hashes[0]], 1, |read, shift| {

@@ -1,21 +1,17 @@
 //! What the operator's side needs of a circuit, beyond its [`Rules`]: how operations are written, counted and made up.
 
+mod overlay;
 mod payments;
-mod rollup;
 
 use rand_chacha::ChaCha8Rng;
 use serde::Deserializer;
 
-pub use self::rollup::{BRIDGE_RECORDS_MAX, Escape, TOTAL_MAX, WHOLE_BALANCE, domain_of};
-use crate::overlay::Overlay;
-use crate::rules::{Leaf, Rules};
-use crate::{Flaw, Invalid, Tally};
+pub use self::overlay::Overlay;
+use crate::rules::Rules;
+use crate::{Flaw, Invalid, Leaf, State, Tally};
 
 /// Rules whose batches a [`State`](crate::State) can pack: each field, for `payments`, and [`RollupRules`](crate::RollupRules).
 pub trait Packable: Rules {
-    /// Whether a contract's requests can change the keys and the total.
-    const HAS_BRIDGE: bool;
-
     /// An operation as a line of JSON, with its end.
     fn to_json_line(operation: &Self::Operation) -> String;
     #[doc(hidden)]
@@ -61,4 +57,15 @@ pub trait Packable: Rules {
         accounts_max: u32,
         flaw: Option<(u32, Flaw)>,
     ) -> Vec<Self::Operation>;
+}
+
+impl<R: Packable> State<R> {
+    /// A state before any batch, whose tree starts with these leaves.
+    ///
+    /// # Panics
+    /// If they do not fit in the tree.
+    pub fn of_leaves(leaves: Vec<Leaf<R::Field>>, domain: u128) -> Self {
+        let tally = R::tally(&leaves);
+        Self::of_counted_leaves(leaves, tally, domain)
+    }
 }

@@ -7,12 +7,10 @@ use serde::{Deserialize, Deserializer};
 
 use super::Packable;
 use crate::json::{self, Fields, Number, SignatureJson};
-use crate::overlay::Overlay;
 use crate::record::{AMOUNT_SHIFT, RECORD_MARK};
-use crate::rules::Leaf;
 use crate::signature::{Statement, sign_all};
-use crate::traffic::{many_test_keys, pick_account, test_secret};
-use crate::{Flaw, Funds, Invalid, Payment, PaymentField, Tally};
+use crate::test_accounts::{many_test_keys, pick_account, test_secret};
+use crate::{Flaw, Funds, Invalid, Leaf, Overlay, Payment, PaymentField, Tally};
 
 const BALANCE_AT_GENESIS: u64 = 1 << 48;
 const AMOUNT_MAX: u64 = 1 << 32;
@@ -39,8 +37,6 @@ impl<F: PaymentField> Payment<F> {
 }
 
 impl<F: PaymentField> Packable for F {
-    const HAS_BRIDGE: bool = false;
-
     fn to_json_line(payment: &Payment<F>) -> String {
         payment.to_json_line()
     }

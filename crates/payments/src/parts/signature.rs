@@ -24,6 +24,7 @@ use tutti_circuit::batch::to_word;
 use super::Fr;
 use super::hash::{compress, compress_all};
 use super::subgroup::{BASE, point_with_x, points_with_x};
+pub use crate::invalid::BadSignature;
 use crate::signature::{ROWS_MAX, ROWS_MIN, answers_in_lanes, multiples_of_base, multiples_of_base_in_lanes};
 use crate::{Invalid, Point, Signature};
 
@@ -42,23 +43,6 @@ pub struct Signed {
     pub message: Fr,
     /// `R8` and `S`.
     pub signature: Signature<Fr>,
-}
-
-/// Why a signature is refused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum BadSignature {
-    /// The key is 0.
-    #[error("the signer has no key")]
-    NoKey,
-    /// No point of the subgroup has the key as its `x`.
-    #[error("the signer's key is not in the curve's subgroup, so no signature is valid")]
-    Key,
-    /// `S` is `L` or more.
-    #[error("the signature's S is not below the order of the subgroup")]
-    Unreduced,
-    /// The equation does not hold, or `R8` is the identity.
-    #[error("the signature is not the signer's, for this message")]
-    Wrong,
 }
 
 impl Signed {

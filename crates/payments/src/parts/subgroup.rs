@@ -20,7 +20,8 @@ use tutti_kernels::{Formula, batch_invert};
 
 use super::Fr;
 use super::square_root::{power, square_roots};
-use crate::signature::{Exponents, ROWS_MAX};
+use crate::field::curve::Exponents;
+use crate::signature::ROWS_MAX;
 use crate::{PaymentField, Point};
 
 /// Jubjub is `y² − x² = 1 + D·x²·y²`.

@@ -2,24 +2,23 @@
 
 use std::ops::Range;
 
-use ark_ff::AdditiveGroup;
 use tutti_circuit::{Builder, Gate, Ports, Refusal, ShapeError, SliceId, Step, Template, UNUSED, Variable, Witness};
 
 use super::slot::{PairInputs, number, pair_step};
 use super::{Operation, Rollup, RollupRules, padding, signed};
 use crate::batch::Input;
-use crate::gadgets::{Bits, Checked, StepRows};
+use crate::batch::replay::invalid;
+use crate::filled::Filled;
+use crate::gadgets::{Bits, Checked, Gates, StepRows};
 use crate::parts::group::Group;
-use crate::parts::hash::{self, compress, compress_all};
+use crate::parts::hash::{self, compress};
 use crate::parts::signature::challenges;
 use crate::parts::{Fr, multipliers};
-use crate::replay::{Filled, invalid};
 use crate::{Cut, Design, Invalid, Leaf, Params, Rules};
 
 #[allow(private_interfaces, reason = "as for the trait")]
-impl Design for RollupRules {
+impl Gates for RollupRules {
     type SlotInputs = PairInputs;
-    type Padding = ();
     type Plain = Group;
 
     const SLOTS_PER_STEP: u32 = 2;
@@ -28,11 +27,6 @@ impl Design for RollupRules {
     const HAS_TALLY: bool = true;
     const IS_CUT_FOR_A_FULL_BATCH: bool = true;
     const WORDS_PER_HASH: usize = 1;
-
-    fn absorb(lists: &[Vec<Fr>]) -> Vec<Fr> {
-        let column = |k: usize| Vec::from_iter(lists.iter().map(|list| list[k]));
-        (0..lists[0].len()).fold(vec![Fr::ZERO; lists.len()], |so_far, k| compress_all(&so_far, &column(k)))
-    }
 
     fn absorb_rows(builder: &mut Builder<Fr>, words: &[Variable]) -> Variable {
         let zero = builder.compute(Gate::ZERO, UNUSED, UNUSED);
@@ -51,12 +45,6 @@ impl Design for RollupRules {
     fn slot_step(_: Params, _: Checked, cut: Option<(Cut, u32)>) -> (Step<Fr>, PairInputs) {
         let (cut, time_bits) = cut.expect("the tree is always cut");
         pair_step(cut, time_bits)
-    }
-
-    fn padding(_: u64) {}
-
-    fn assign(circuit: &Rollup, values: &mut [Fr], slots: &[Filled<Self>]) {
-        circuit.slots.1.assign(values, circuit.cut().expect("the tree is always cut"), slots);
     }
 
     fn check_signature(_: u64, _: &Operation, _: &Leaf<Fr>) -> Result<(), Invalid> {
@@ -78,6 +66,17 @@ impl Design for RollupRules {
 
     fn lay_out_plain(group: &Group) -> (Template<Fr>, Ports) {
         group.lay_out()
+    }
+}
+
+#[allow(private_interfaces, reason = "as for the trait")]
+impl Design for RollupRules {
+    type Padding = ();
+
+    fn padding(_: u64) {}
+
+    fn assign(circuit: &Rollup, values: &mut [Fr], slots: &[Filled<Self>]) {
+        circuit.slots.1.assign(values, circuit.cut().expect("the tree is always cut"), slots);
     }
 
     fn plain_witness(_: &Rollup, group: &Group, _: SliceId, input: &Input<Self>) -> (Witness<Fr>, Result<(), Refusal>) {

@@ -5,6 +5,7 @@
 
 mod design;
 mod operation;
+mod operator;
 mod slot;
 #[cfg(test)]
 pub(crate) mod tests;
@@ -15,8 +16,9 @@ use ark_ff::AdditiveGroup;
 use tutti_circuit::BatchError;
 use tutti_circuit::batch::Reader;
 
-pub use self::operation::{AMOUNT_BITS, FEE_BITS, FEE_UNIT_GWEI, Kind, Operation};
-use crate::cut::memory::{Access, Clock};
+pub use self::operation::{FEE_UNIT_GWEI, Kind, Operation};
+pub use self::operator::{Escape, TOTAL_MAX, WHOLE_BALANCE, domain_of};
+use crate::clock::{Access, Clock};
 use crate::parts::Fr;
 use crate::parts::hash::{compress, compress_all};
 use crate::parts::signature::{Signed, challenges, verify_all};
@@ -40,6 +42,7 @@ impl Rules for RollupRules {
     const KIND: &str = "rollup";
     const NOUN: &str = "operation";
     const LEAF_HEIGHT: usize = 1;
+    const HAS_BRIDGE: bool = true;
     const CARRIES_DOMAIN: bool = true;
     const OPERATION_BYTES: usize = operation::BYTES;
 
@@ -49,6 +52,11 @@ impl Rules for RollupRules {
 
     fn hash_columns(left: &[Fr], right: &[Fr]) -> Vec<Fr> {
         compress_all(left, right)
+    }
+
+    fn absorb(lists: &[Vec<Fr>]) -> Vec<Fr> {
+        let column = |k: usize| Vec::from_iter(lists.iter().map(|list| list[k]));
+        (0..lists[0].len()).fold(vec![Fr::ZERO; lists.len()], |so_far, k| compress_all(&so_far, &column(k)))
     }
 
     fn empty(height: usize) -> Fr {

@@ -13,12 +13,8 @@ use tutti_circuit::batch::{Reader, WORD_BYTES, malformed, to_word};
 use crate::parts::Fr;
 use crate::parts::signature::Signed;
 use crate::record::{AMOUNT_SHIFT, RECORD_BITS, TO_SHIFT};
-use crate::{DEPTH, DOMAIN_BITS, Funds, Invalid, Leaf, Signature};
+use crate::{AMOUNT_BITS, DEPTH, DOMAIN_BITS, FEE_BITS, Funds, Invalid, Leaf, Signature};
 
-/// Each amount and each balance, in gwei, has at most so many bits. So has the sum of all balances.
-pub const AMOUNT_BITS: u32 = 58;
-/// A fee has at most so many bits.
-pub const FEE_BITS: u32 = 18;
 /// What a fee counts.
 pub const FEE_UNIT_GWEI: u64 = 10;
 

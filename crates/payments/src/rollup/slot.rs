@@ -6,17 +6,17 @@ use ark_ff::{AdditiveGroup, Field};
 use tutti_circuit::{BatchValues, Builder, Gate, Step, UNUSED, Variable};
 
 use super::RollupRules;
-use super::operation::{AMOUNT_BITS, DOMAIN_SHIFT, FEE_BITS, FEE_SHIFT, FEE_UNIT_GWEI, KIND_SHIFT, Kind, NONCE_SHIFT};
-use crate::cut::memory::TIME_SHIFT;
-use crate::design::slot_state;
+use super::operation::{DOMAIN_SHIFT, FEE_SHIFT, FEE_UNIT_GWEI, KIND_SHIFT, Kind, NONCE_SHIFT};
+use crate::clock::TIME_SHIFT;
+use crate::filled::{Filled, Played};
+use crate::gadgets::slot_state;
 use crate::parts::multipliers::{self, Claim};
 use crate::parts::range::assert_within;
 use crate::parts::signature::base_key;
 use crate::parts::{Fr, hash};
+use crate::payment::leaf_word;
 use crate::record::{AMOUNT_SHIFT, TO_SHIFT};
-use crate::replay::{Filled, Played};
-use crate::rules::leaf_word;
-use crate::{Cut, Rules};
+use crate::{AMOUNT_BITS, Cut, FEE_BITS, Rules};
 
 /// An account's word is `nonce + 2^BALANCE_SHIFT·balance`, and a leaf's is `even + 2^ODD_SHIFT·odd`.
 const BALANCE_SHIFT: u32 = 32;

@@ -8,9 +8,9 @@ use rayon::prelude::*;
 use tutti_circuit::batch::{from_word, to_word};
 use tutti_kernels::Formula;
 
-use super::curve::{Exponents, Points};
 use super::{nonce, reduced};
 use crate::field::Exponent;
+use crate::field::curve::{Exponents, Points};
 use crate::{Invalid, PaymentField, Point, Signature};
 
 /// Signatures are taken this many at a time. Their tables take 2 KiB each, and should stay in the cache.
@@ -115,7 +115,7 @@ mod tests {
 
     use super::*;
     use crate::signature::{challenge, multiples_of_base, small_order_points};
-    use crate::traffic::test_secret;
+    use crate::test_accounts::test_secret;
 
     /// A signature whose `R8` has gained `torsion`, and is otherwise right for `key`.
     fn signed<F: PaymentField>(

@@ -13,8 +13,8 @@ use tutti_circuit::batch::{Reader, WORD_BYTES, from_word};
 
 use super::tiles::Tree;
 use super::{NAME_BYTES, State, StateKind, Tally, padded};
-use crate::rules::{Leaf, Rules};
-use crate::{DEPTH, FileError, Funds, KIND};
+use crate::rules::Rules;
+use crate::{DEPTH, FileError, Funds, KIND, Leaf};
 
 const MAGIC: &[u8; 8] = b"tutti/s1";
 const START_BYTES: usize = MAGIC.len() + NAME_BYTES;

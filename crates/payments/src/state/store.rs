@@ -13,36 +13,30 @@
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::ops::Bound;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::BufMut;
-use rayon::prelude::*;
-use redb::backends::FileBackend;
 use redb::{
     Builder, ConcurrencyMode, Database, DatabaseError, ReadOnlyDatabase, ReadOnlyTable, ReadableDatabase,
-    ReadableTable, TableDefinition, WriteTransaction,
+    ReadableTable, TableDefinition,
 };
 use rustc_hash::FxHashMap;
 use tutti_circuit::batch::Reader;
-use tutti_files::Access;
 
 use super::pages::CheckedPages;
-use super::tiles::{Raw, Tile, Tree, is_lowest};
+use super::tile::{Raw, Tile, is_lowest};
 use super::{State, StateKind, Tally, bookkeeping};
-use crate::rules::{Leaf, Rules};
+use crate::rules::Rules;
 use crate::tree::Place;
-use crate::{DEPTH, FileError, Funds};
+use crate::{Checkpoint, DEPTH, FileError, Funds, Leaf};
 
 const MAGIC: &[u8; 8] = b"tutti/s2";
-const HEAD: TableDefinition<(), &[u8]> = TableDefinition::new("head");
-const TILES: [TableDefinition<u32, &[u8]>; 2] = [TableDefinition::new("high"), TableDefinition::new("low")];
+pub(super) const HEAD: TableDefinition<(), &[u8]> = TableDefinition::new("head");
+pub(super) const TILES: [TableDefinition<u32, &[u8]>; 2] = [TableDefinition::new("high"), TableDefinition::new("low")];
 /// A tile is read once and written once, so the database's cache is for its own inner pages.
 const CACHE_BYTES: usize = 16 << 20;
-/// So many tiles are encoded while the last so many are put in the database.
-const TILES_AT_ONCE: usize = 1024;
 
 /// A file's tiles, as they were when it was opened, whatever is saved there later.
 pub(super) struct Store {
@@ -111,7 +105,7 @@ impl Opened {
         };
         let (domain, root, payments_hash, tally) = fields().ok_or_else(|| FileError::Damaged(path.clone()))?;
         let store = Store { path, tiles, read: Mutex::default(), failure: OnceLock::new() };
-        Ok(State::new(domain, tally, Tree::stored(root, store), payments_hash))
+        Ok(State::stored(domain, tally, Checkpoint { root, payments_hash }, store))
     }
 }
 
@@ -124,7 +118,7 @@ pub(super) fn check_pages(path: &Path) -> Result<(), FileError> {
     guarded(|| Ok(open_to_read(&reader, path)?.close()?)).map_err(|error| read_error(path, &error))
 }
 
-/// Fails if [`update`] would refuse the file for damage to the database's own pages.
+/// Fails if [`update`](super::write::update) would refuse the file for damage to the database's own pages.
 pub(super) fn check_bookkeeping(path: &Path) -> Result<(), FileError> {
     guarded(|| Ok(bookkeeping::check(path)?)).map_err(|error| read_error(path, &error))
 }
@@ -140,105 +134,19 @@ fn open_to_read(reader: &Builder, path: &Path) -> Result<ReadOnlyDatabase, Datab
     }
 }
 
-fn open_to_write(path: &Path) -> Result<Database, DatabaseError> {
+pub(super) fn open_to_write(path: &Path) -> Result<Database, DatabaseError> {
     bookkeeping::check(path)?;
     builder().create_with_backend(CheckedPages::new(File::options().read(true).write(true).open(path)?))
 }
 
-/// Makes a new file in the place of whatever is at `path`.
-pub(super) fn create<R: Rules>(path: &Path, state: &State<R>) -> Result<(), FileError> {
-    let fill = |file: &File| {
-        let write = || {
-            let database = builder().create_with_backend(FileBackend::new(file.try_clone()?))?;
-            let transaction = database.begin_write()?;
-            put(&transaction, &Tree::empty(), state)?;
-            transaction.commit()?;
-            Ok(database.close()?)
-        };
-        guarded(write).map_err(io_error)
-    };
-    let written = tutti_files::replace_with(path, Access::Usual, fill);
-    state.check()?;
-    written.map_err(|error| FileError::Write { path: path.into(), error })
-}
-
-/// Takes a file that holds a state of the same kind to `state`, from wherever it is. [`State::write_once`] has the rest.
-pub(super) fn update<R: Rules>(
-    path: &Path,
-    state: &State<R>,
-    likely: Option<&State<R>>,
-    may_commit: impl FnOnce() -> bool,
-) -> Result<(), FileError> {
-    let write_error = |error| match error {
-        redb::Error::Corrupted(_) => FileError::Damaged(path.into()),
-        redb::Error::Io(error) if error.kind() == ErrorKind::InvalidData => FileError::Damaged(path.into()),
-        error => FileError::Write { path: path.into(), error: io_error(error) },
-    };
-    let database = guarded(|| Ok(open_to_write(path)?)).map_err(write_error)?;
-    // No other save can come between this and the commit.
-    let transaction = guarded(|| Ok(database.begin_write()?)).map_err(write_error)?;
-    let old = Opened::new(path)?.into_state::<R>()?;
-    let old = likely.filter(|likely| likely.checkpoint() == old.checkpoint()).unwrap_or(&old);
-    let written = guarded(|| {
-        put(&transaction, &old.tree, state)?;
-        if may_commit() { Ok(transaction.commit()?) } else { Ok(transaction.abort()?) }
-    });
-    old.check().and(state.check())?;
-    written.map_err(write_error)
-}
-
-fn put<R: Rules>(transaction: &WriteTransaction, old: &Tree<R>, state: &State<R>) -> Result<(), redb::Error> {
-    let tree = &state.tree;
-    let mut unlike = tree.tiles_unlike(old);
-    unlike.sort();
-    for (number, definition) in TILES.into_iter().enumerate() {
-        let roots = Vec::from_iter(unlike.iter().copied().filter(|&root| table::<R>(root) == number));
-        let mut table = transaction.open_table(definition)?;
-        let last = table.last()?.map(|(key, _)| key.value());
-        let (among, beyond) = roots.split_at(roots.partition_point(|&root| Some(key(root)) <= last));
-        for_each_encoded(tree, among, |key, bytes| match bytes {
-            Some(bytes) => table.insert(key, bytes).map(drop),
-            None => table.remove(key).map(drop),
-        })?;
-        // A cursor fills its pages, and is several times quicker.
-        let mut end = table.upper_bound_mut(Bound::<u32>::Unbounded)?;
-        for_each_encoded(tree, beyond, |key, bytes| bytes.map_or(Ok(()), |bytes| end.insert_before(key, bytes)))?;
-        end.close()?;
-    }
-    transaction.open_table(HEAD)?.insert((), &head(state)[..])?;
-    old.check().and(tree.check()).map_err(|_| damaged())
-}
-
-/// Gives `put` each tile's key, and its bytes unless it is empty. Other threads encode the tiles that come next.
-fn for_each_encoded<R: Rules, E>(
-    tree: &Tree<R>,
-    roots: &[Place],
-    mut put: impl FnMut(u32, Option<&[u8]>) -> Result<(), E>,
-) -> Result<(), E> {
-    let encode = |&root: &Place| {
-        let value = tree.node(root);
-        (key(root), (value != R::empty(root.0)).then(|| encode::<R>(root, Raw::of(value), tree.tile(root))))
-    };
-    let mut encoded: Vec<(_, Option<Vec<_>>)> = Vec::new();
-    for roots in roots.chunks(TILES_AT_ONCE).chain([&[][..]]) {
-        let mut next = Vec::new();
-        rayon::in_place_scope(|scope| {
-            scope.spawn(|_| roots.par_iter().map(encode).collect_into_vec(&mut next));
-            encoded.iter().try_for_each(|(key, bytes)| put(*key, bytes.as_deref()))
-        })?;
-        encoded = next;
-    }
-    Ok(())
-}
-
 /// Readers never wait for a save, and a save never waits for them. Opening the file after a crash reads no tile.
-fn builder() -> Builder {
+pub(super) fn builder() -> Builder {
     let mut builder = Builder::new();
     builder.set_concurrency_mode(ConcurrencyMode::MultiWriter).set_cache_size(CACHE_BYTES);
     builder
 }
 
-fn head<R: Rules>(state: &State<R>) -> Vec<u8> {
+pub(super) fn head<R: Rules>(state: &State<R>) -> Vec<u8> {
     let mut head = [&MAGIC[..], &StateKind::of::<R>().to_bytes()].concat();
     head.put_u128(state.domain);
     head.put_slice(state.checkpoint_words().as_flattened());
@@ -253,15 +161,15 @@ fn split_head(head: &[u8]) -> Option<(StateKind, &[u8])> {
     Some((StateKind::from_bytes(kind)?, rest))
 }
 
-fn table<R: Rules>((height, _): Place) -> usize {
+pub(super) fn table<R: Rules>((height, _): Place) -> usize {
     is_lowest::<R>(height).into()
 }
 
-fn key((height, index): Place) -> u32 {
+pub(super) fn key((height, index): Place) -> u32 {
     (height as u32) << DEPTH | index
 }
 
-fn encode<R: Rules>(root: Place, value: Raw, tile: &Tile) -> Vec<u8> {
+pub(super) fn encode<R: Rules>(root: Place, value: Raw, tile: &Tile) -> Vec<u8> {
     let mut bytes = Vec::with_capacity(size_of_val(&*tile.nodes) + size_of_val(&*tile.leaves) + size_of::<u32>());
     tile.nodes.iter().for_each(|&node| bytes.extend(node.to_bytes()));
     for Leaf { keys, funds } in &tile.leaves {
@@ -291,11 +199,11 @@ fn checksum(root: Place, value: Raw, bytes: &[u8]) -> u32 {
 }
 
 /// A damaged page can make redb panic.
-fn guarded<T>(work: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, redb::Error> {
+pub(super) fn guarded<T>(work: impl FnOnce() -> Result<T, redb::Error>) -> Result<T, redb::Error> {
     catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| Err(damaged()))
 }
 
-fn damaged() -> redb::Error {
+pub(super) fn damaged() -> redb::Error {
     redb::Error::Corrupted("the state is damaged".into())
 }
 
@@ -306,12 +214,5 @@ fn read_error(path: &Path, error: &redb::Error) -> FileError {
         }
         redb::Error::DatabaseAlreadyOpen => FileError::InUse(path.into()),
         _ => FileError::Damaged(path.into()),
-    }
-}
-
-fn io_error(error: redb::Error) -> io::Error {
-    match error {
-        redb::Error::Io(error) => error,
-        error => io::Error::other(error.to_string()),
     }
 }

@@ -10,9 +10,8 @@ use bytes::BufMut;
 use rayon::prelude::*;
 use tutti_circuit::batch::{Reader, to_word};
 
-use crate::overlay::Overlay;
 use crate::state::side;
-use crate::{CheckpointWords, Funds, Packable, State, Tally};
+use crate::{CheckpointWords, Funds, Overlay, Packable, State, Tally};
 
 /// A batch's start, or its end.
 #[derive(Clone, Copy)]

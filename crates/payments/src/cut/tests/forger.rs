@@ -7,11 +7,12 @@ use ark_ff::{AdditiveGroup, Field, MontFp, PrimeField};
 use tutti_circuit::{Circuit, Layout, Port, Ports, SliceId, Steps, Variable};
 
 use super::system::{System, Wire};
-use crate::cut::{LateSlices, Map};
+use crate::circuit::LateSlices;
 use crate::gadgets::{Head, Leg, Slot, TUPLE_VALUES};
 use crate::payment::shifted;
 use crate::signature::challenge;
-use crate::traffic::test_secret;
+use crate::slices::Map;
+use crate::test_accounts::test_secret;
 use crate::{CHAIN_ID_DEFAULT, Cut, Funds, Params, Payment, Payments, Role, Signature, State, tree};
 
 /// What [`Outcome::broken`] calls the copy between the two products, and any copy that a forgery has untied.
@@ -308,5 +309,5 @@ pub fn change(state: &mut State<Fr>, account: u32, apply: impl FnOnce(&mut Funds
 
 /// What one unit of time adds to a tag.
 pub fn tick() -> Fr {
-    shifted(1, crate::cut::memory::TIME_SHIFT)
+    shifted(1, crate::clock::TIME_SHIFT)
 }

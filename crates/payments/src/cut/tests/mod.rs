@@ -9,7 +9,7 @@ mod ties;
 use ark_bls12_381::Fr;
 use tutti_circuit::Circuit;
 
-use crate::traffic::sign;
+use crate::test_accounts::sign;
 use crate::{CHAIN_ID_DEFAULT, Cut, Packing, Params, Payment, Payments, State};
 
 /// 64 entries of 4 accounts, in 8 branches.

@@ -6,12 +6,13 @@ use ark_ff::{AdditiveGroup, Field, PrimeField};
 use tutti_circuit::{AtSize, Circuit, Layout, Port, Ports, SliceId, Steps, Variable};
 
 use super::{CUT, DOMAIN, params};
+use crate::circuit::LateSlices;
 use crate::cut::tests::system::{System, Wire};
-use crate::cut::{LateSlices, Map};
 use crate::parts::Fr;
 use crate::parts::hash::compress;
 use crate::parts::signature::{Secret, Signed, base_key, keys};
 use crate::rollup::slot::{Inputs, Leg};
+use crate::slices::Map;
 use crate::{DEPTH, Kind, Params, Role, Rollup, RollupRules, Rules};
 
 /// What [`Outcome::broken`] calls the copy between the two products, and a copy that a forgery has untied.

@@ -5,12 +5,11 @@
 
 use tutti_circuit::{NoWitness, Shape, SliceId, Steps, Variable, Witness};
 
-use super::Map;
-use super::memory::Access;
+use crate::PaymentField;
 use crate::batch::{Collected, CollectorInput, HeadInput, TreeInput};
-use crate::design::slot_state;
-use crate::gadgets::{BranchInputs, Head, branch_step, collector_step, head_step, timing};
-use crate::{Design, PaymentField};
+use crate::clock::Access;
+use crate::gadgets::{BranchInputs, Gates, Head, branch_step, collector_step, head_step, slot_state, timing};
+use crate::slices::Map;
 
 pub(crate) struct LateSlices<F> {
     pub head: (Steps<F>, Head),
@@ -22,7 +21,7 @@ pub(crate) struct LateSlices<F> {
 
 impl<F: PaymentField> LateSlices<F> {
     /// Builds the steps, which the map has room for.
-    pub fn new<R: Design<Field = F>>(map: &Map, padding: [Access<F>; 2]) -> Self {
+    pub fn new<R: Gates<Field = F>>(map: &Map, padding: [Access<F>; 2]) -> Self {
         let (head, head_variables) = head_step::<R>(map.cut, map.counts.sizes, map.blobs);
         let (branch, branch_inputs) = branch_step::<R>(map.cut, map.time_bits());
         LateSlices {
@@ -36,7 +35,7 @@ impl<F: PaymentField> LateSlices<F> {
         }
     }
 
-    pub fn head_witness<R: Design<Field = F>>(
+    pub fn head_witness<R: Gates<Field = F>>(
         &self,
         map: &Map,
         shape: Shape,

@@ -1,26 +1,14 @@
-//! Made-up accounts and payments, for demos, tests and benchmarks. Anyone can derive these accounts' secret keys.
+//! Made-up batches between [made-up accounts](crate::test_accounts), for demos, tests and benchmarks.
 
 use std::collections::VecDeque;
-use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use rand::{Rng, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use rayon::prelude::*;
 use tutti_circuit::batch::to_word;
 
-use crate::field::Exponent;
-use crate::overlay::Overlay;
-use crate::signature::{derive_exponent, multiples_of_base_in_lanes};
-use crate::{
-    Cut, DEPTH, Design, Packable, Packer, Packing, Payment, PaymentField, Payments, Point, Sealed, Signature, State,
-};
-
-/// This share of senders and of receivers are busy accounts. The others are any account, with equal odds.
-const BUSY_SHARE: f64 = 0.25;
-/// The `k`th busy account is about `k` times less busy than the first.
-const BUSY_ACCOUNTS: f64 = 100.0;
+use crate::{Cut, DEPTH, Design, Flaw, Overlay, Packable, Packer, Packing, Payments, Sealed, State};
 
 /// Which batch to make.
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,19 +19,6 @@ pub struct Traffic {
     pub payments: Option<u32>,
     /// Spoils the payment at this index, if there is one.
     pub flaw: Option<(u32, Flaw)>,
-}
-
-/// A way to make a payment invalid.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Flaw {
-    /// It is signed for another chain.
-    Signature,
-    /// It skips a nonce.
-    Nonce,
-    /// It sends more than the sender has.
-    Overdraft,
-    /// Its receiver does not exist. In `rollup`, where every account does, its sender has no key.
-    NoAccount,
 }
 
 impl<R: Packable> State<R> {
@@ -129,33 +104,4 @@ fn start<'a, R: Design>(
     let flaw = traffic.flaw.filter(|&(index, _)| index < count);
     let payments = state.make_up(traffic.seed, count, circuit.cut(), flaw);
     (payments, state.packer(Packing { unchecked: flaw.is_some(), capacity, ..circuit.packing() }))
-}
-
-pub(crate) fn pick_account(rng: &mut impl Rng, accounts: u32) -> u32 {
-    if !rng.random_bool(BUSY_SHARE) {
-        return rng.random_range(0..accounts);
-    }
-    // A large prime scatters the busy accounts over the tree.
-    let rank = BUSY_ACCOUNTS.powf(rng.random()) as u64;
-    (rank * 2_654_435_761 % u64::from(accounts)) as u32
-}
-
-/// Signs a payment from a made-up account, whose key is `key`.
-pub(crate) fn sign<F: PaymentField>(draft: Payment<F>, key: Point<F>, chain_id: u64) -> Payment<F> {
-    Payment { signature: Signature::new(test_secret::<F>(draft.from), key, draft.message(chain_id)), ..draft }
-}
-
-pub(crate) fn test_secret<F: PaymentField>(account: u32) -> Exponent<F> {
-    derive_exponent::<F>("tutti/v1/payments/insecure test key", &account.to_be_bytes())
-}
-
-pub(crate) fn test_keys<F: PaymentField>(accounts: Range<u32>) -> Vec<Point<F>> {
-    multiples_of_base_in_lanes(&accounts.map(test_secret::<F>).collect::<Vec<_>>())
-}
-
-/// The keys of the first `count` accounts.
-pub(crate) fn many_test_keys<F: PaymentField>(count: u32) -> impl ParallelIterator<Item = Point<F>> {
-    const KEYS_AT_ONCE: u32 = 1024;
-    let runs = (0..count.div_ceil(KEYS_AT_ONCE)).into_par_iter();
-    runs.flat_map_iter(move |run| test_keys(run * KEYS_AT_ONCE..count.min((run + 1) * KEYS_AT_ONCE)))
 }

@@ -1,9 +1,9 @@
-//! What can go wrong with the packer's files.
+//! What can go wrong in packing: with the payments, the blobs and the files.
 
 use std::io;
 use std::path::PathBuf;
 
-use crate::{BlobError, CheckpointWords, DEPTH, Invalid, PackError};
+use crate::{BLOB_BYTES, BLOBS_MAX, BRIDGE_RECORDS_MAX, CheckpointWords, DEPTH, Invalid};
 
 /// Why the files cannot be packed, rewound or rebuilt. Unless it says otherwise, the state is as it was.
 #[derive(Debug, thiserror::Error)]
@@ -119,4 +119,34 @@ pub enum FileError {
     Pack(#[from] PackError),
     #[error(transparent)]
     Output(#[from] tutti_files::Error),
+}
+
+/// Why payments cannot be packed.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum PackError {
+    #[error("payment {index} is invalid: {why}; take it out and pack again")]
+    Invalid { index: usize, why: Invalid },
+    #[error("the key has room for {capacity} payments, and the batch would fill {slots} slots; send several batches")]
+    Full { slots: u64, capacity: u32 },
+    #[error("a batch has room for {BRIDGE_RECORDS_MAX} operations that are not payments; send several batches")]
+    BridgeFull,
+    #[error("there are {count} accounts, and the tree has room for 2^{DEPTH}")]
+    TooManyAccounts { count: usize },
+}
+
+/// Why some bytes are not the blobs of a batch. Blobs, words and records count from 0.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[allow(missing_docs, reason = "the messages say it all")]
+pub enum BlobError {
+    #[error("it has {bytes} bytes, and a batch has up to {BLOBS_MAX} whole blobs of {BLOB_BYTES}")]
+    Length { bytes: usize },
+    #[error("element {element} of blob {blob} is not below the field's modulus")]
+    OutsideField { blob: usize, element: usize },
+    #[error("word {word} is too large to be two records")]
+    WordTooLarge { word: usize },
+    #[error("record {record} is neither a payment nor part of the zeros at the end")]
+    NoPayment { record: usize },
+    #[error("blob {blob} has no payments")]
+    EmptyBlob { blob: usize },
 }

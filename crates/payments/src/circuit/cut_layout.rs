@@ -8,10 +8,11 @@ use std::ops::Range;
 
 use tutti_circuit::{Layout, Port, Ports, SliceId, Steps, Variable};
 
-use super::{LateSlices, Map, Role};
-use crate::gadgets::{Head, TUPLE_VALUES};
-use crate::layout::Kind;
-use crate::{Design, PaymentField};
+use super::LateSlices;
+use super::layout::Kind;
+use crate::gadgets::{Gates, Head, TUPLE_VALUES};
+use crate::slices::Map;
+use crate::{PaymentField, Role};
 
 const HEAD: SliceId = 0;
 /// Where the [slots' state](crate::design::slot_state) has the values that are public.
@@ -35,7 +36,7 @@ pub(crate) struct CutKinds<F> {
 }
 
 impl<F: PaymentField> CutKinds<F> {
-    pub fn new<R: Design<Field = F>>(late: &LateSlices<F>, slots: &Steps<F>, plain: Option<&R::Plain>) -> Self {
+    pub fn new<R: Gates<Field = F>>(late: &LateSlices<F>, slots: &Steps<F>, plain: Option<&R::Plain>) -> Self {
         let head = Kind::new(&late.head.0);
         CutKinds {
             head_offset: head.ports.shared[0][0] - late.head.0.step().shared[0],

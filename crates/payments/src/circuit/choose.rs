@@ -1,11 +1,11 @@
-//! Setup's choice of the cut. It tries every cut on counts of rows, and builds none of them.
+//! Setup's checks of the parameters, and its choice of the cut. It tries every cut on counts of rows, and builds none of them.
 
-use tutti_circuit::PLAIN_SLICE_COST;
+use tutti_circuit::{PLAIN_SLICE_COST, SIZES_MAX, Shape, ShapeError};
 
-use super::map::{Counts, time_bits, whole_steps};
-use super::{Cut, ENTRIES_LOG2_MAX};
+use crate::cut::ENTRIES_LOG2_MAX;
 use crate::gadgets::{Checked, Rows};
-use crate::{Arrangement, DEPTH, Design, Params, ParamsError, Payments};
+use crate::slices::{Counts, time_bits, whole_steps};
+use crate::{Arrangement, Cut, DEPTH, Design, Params, ParamsError, PaymentField, Payments};
 
 /// Below this capacity a cut saves a few slices at best, and adds three that wait for the seal.
 const CAPACITY_MIN: u32 = 256;
@@ -42,6 +42,33 @@ impl Params {
         let Candidate { cut, counts: Counts { per_slice, per_plain, .. }, .. } = best;
         let hash_slices = Some(per_plain.is_some().into());
         Ok(Params { cut: Some(cut), capacity: Some(capacity), per_slice: Some(per_slice), hash_slices, ..self })
+    }
+
+    /// The checks that need no rows.
+    pub(super) fn check<R: Design>(self) -> Result<(), ParamsError> {
+        let Params { rows_log2, slices, blobs, sizes, .. } = self;
+        Shape { rows_log2, slices, active: 1, public_inputs: 0 }.checked()?;
+        if self.capacity == Some(0) || self.per_slice == Some(0) {
+            return Err(ParamsError::NoRoom);
+        }
+        if blobs && R::Field::NAME != ark_bls12_381::Fr::NAME {
+            return Err(ParamsError::BlobsOnAnotherCurve);
+        }
+        if R::HAS_TALLY && (!blobs || self.hash_slices.is_none_or(|count| count == 0)) {
+            return Err(ParamsError::NotForRollup);
+        }
+        if let Some(capacity) = self.capacity.filter(|&capacity| capacity > self.capacity_max()) {
+            return Err(if blobs { ParamsError::TooManyBlobs { capacity } } else { ParamsError::TooManyPayments });
+        }
+        let slices_with_slots = self
+            .capacity
+            .map_or(slices, |capacity| capacity.div_ceil(self.per_slice.unwrap_or(1).max(R::SLOTS_PER_STEP)));
+        let count_max = slices_with_slots.min(SIZES_MAX);
+        if (1..=count_max).contains(&sizes) {
+            Ok(())
+        } else {
+            Err(ShapeError::Sizes { count: sizes, count_max }.into())
+        }
     }
 }
 

@@ -5,31 +5,14 @@ use std::ops::Range;
 use rayon::prelude::*;
 use tutti_circuit::Refusal;
 
-use crate::batch::{Leaves, Section, play};
-use crate::cut::memory::{self, Access, Clock};
+use super::{Leaves, Section, play};
+use crate::clock::{Access, Clock};
+use crate::cut::memory::{self};
+use crate::filled::{Filled, Played};
+use crate::gadgets::Gates;
 use crate::rules::Move;
 use crate::tree::{self, History, Place, ROOT, Write};
-use crate::{Checkpoint, Cut, DEPTH, Design, Invalid, Rules};
-
-/// All that a slot's witness is made from.
-#[derive(Clone, Copy)]
-pub(crate) struct Filled<R: Rules> {
-    pub before: Checkpoint<R::Field>,
-    /// Before the slot, if the tree is cut.
-    pub clock: Clock<R::Field>,
-    /// `None` is padding.
-    pub played: Option<Played<R>>,
-}
-
-/// An operation, and all that it finds in the tree. Arrays have the debit's, and then the credit's.
-#[derive(Clone, Copy)]
-pub(crate) struct Played<R: Rules> {
-    pub moved: Move<R>,
-    pub receiver_key_hash: R::Field,
-    /// By height. Those below the leaves are zeros.
-    pub siblings: [[R::Field; DEPTH]; 2],
-    pub gaps: [u32; 2],
-}
+use crate::{Checkpoint, Cut, Invalid, Rules};
 
 /// What a section's note claims: the clock before the section, and each payment's accesses.
 pub(crate) type Noted<'a, F> = (Clock<F>, &'a [[Access<F>; 2]]);
@@ -49,7 +32,7 @@ pub(crate) struct Replay<'a, R: Rules> {
     checkpoints: Vec<Checkpoint<R::Field>>,
 }
 
-impl<'a, R: Design> Replay<'a, R> {
+impl<'a, R: Gates> Replay<'a, R> {
     /// Plays those of `slots` that are in `section`, which is claimed to start at `start`.
     pub fn new(section: &'a Section<R>, start: Checkpoint<R::Field>, slots: &Range<u64>) -> Self {
         let (first, end) = (slots.start.max(section.first), slots.end.min(section.range().end));
@@ -150,7 +133,7 @@ impl<'a, R: Design> Replay<'a, R> {
     }
 }
 
-fn judge<R: Design>(played: &Move<R>, cut: Option<Cut>, chain_id: u64) -> Result<(), Invalid> {
+fn judge<R: Gates>(played: &Move<R>, cut: Option<Cut>, chain_id: u64) -> Result<(), Invalid> {
     let Move { operation, sender, receiver, .. } = played;
     R::check(operation, *sender, *receiver)?;
     cut.map_or(Ok(()), |cut| cut.check(R::accounts(operation)))?;

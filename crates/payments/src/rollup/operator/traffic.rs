@@ -6,12 +6,10 @@ use rand::seq::index::sample;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use super::{BRIDGE_RECORDS_MAX, TOTAL_MAX, TREASURY};
-use crate::overlay::Overlay;
+use super::{TOTAL_MAX, TREASURY};
 use crate::parts::signature::{keys, sign_all};
-use crate::rules::Leaf;
-use crate::traffic::{many_test_keys, pick_account, test_secret};
-use crate::{FEE_UNIT_GWEI, Flaw, Funds, Kind, Operation, RollupRules};
+use crate::test_accounts::{many_test_keys, pick_account, test_secret};
+use crate::{BRIDGE_RECORDS_MAX, FEE_UNIT_GWEI, Flaw, Funds, Kind, Leaf, Operation, Overlay, RollupRules};
 
 /// A full tree of these holds half of what a rollup may.
 const BALANCE_AT_GENESIS: u64 = 1 << 33;

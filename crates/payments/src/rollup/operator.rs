@@ -12,14 +12,14 @@ use serde::Deserializer;
 use sha3::{Digest, Keccak256};
 use tutti_circuit::batch::{Word, from_word, to_word};
 
-use super::Packable;
-use crate::overlay::Overlay;
-use crate::rules::{Leaf, Rules, leaf_word};
+use crate::payment::leaf_word;
+use crate::rules::Rules;
 use crate::state::side;
-use crate::{AMOUNT_BITS, DEPTH, DOMAIN_BITS, Flaw, Funds, Invalid, Kind, Operation, RollupRules, State, Tally};
+use crate::{
+    AMOUNT_BITS, DEPTH, DOMAIN_BITS, Flaw, Funds, Invalid, Kind, Leaf, Operation, Overlay, Packable, RollupRules,
+    State, Tally,
+};
 
-/// The most records in a batch that are not payments. Settling each costs gas.
-pub const BRIDGE_RECORDS_MAX: u32 = 512;
 /// The most gwei that all accounts may hold together. No credit can then overflow.
 pub const TOTAL_MAX: u64 = (1 << AMOUNT_BITS) - 1;
 /// As an exit's amount, this has the packer put in whatever the account then holds.
@@ -91,8 +91,6 @@ impl Operation {
 }
 
 impl Packable for RollupRules {
-    const HAS_BRIDGE: bool = true;
-
     fn to_json_line(operation: &Operation) -> String {
         json::line(operation)
     }

@@ -13,13 +13,15 @@ use serde::de::Error;
 use tutti_circuit::batch::{Word, from_word};
 use tutti_files::folder_of;
 
-use super::{Blobs, Bridge, decode_records};
-use crate::files::{AnyState, not_payments, open_rollup, read};
+use crate::disk::read;
+use crate::files::{AnyState, not_payments, open_rollup};
 use crate::genesis::Purpose;
 use crate::json::{Element, Fields, Number};
-use crate::overlay::Overlay;
 use crate::record::accounts_of;
-use crate::{CheckpointWords, FileError, Invalid, Kind, Operation, Packable, State, StateFile, UndoLog};
+use crate::{
+    Blobs, Bridge, CheckpointWords, FileError, Invalid, Kind, Operation, Overlay, Packable, State, StateFile, UndoLog,
+    decode_records,
+};
 
 /// By account.
 type Keys = HashMap<u32, Fr>;

@@ -2,9 +2,8 @@
 
 use rustc_hash::FxHashMap;
 
-use crate::rules::Leaf;
 use crate::state::side;
-use crate::{Funds, Invalid, Packable, State, Tally};
+use crate::{Funds, Invalid, Leaf, Packable, State, Tally};
 
 /// Leaves, each with its index, in order.
 type Changes<F> = Vec<(u32, Leaf<F>)>;

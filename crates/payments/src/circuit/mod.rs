@@ -2,6 +2,13 @@
 //! the root of the accounts' tree, and the hash of the payments so far. An [`Arrangement`] puts the slots in slices.
 //! With a [`Cut`], the slots pass on no root, and other slices hash the top of the tree.
 
+mod choose;
+mod cut_layout;
+mod design;
+mod late;
+mod layout;
+pub(crate) mod traffic;
+
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -11,22 +18,25 @@ use tutti_circuit::{
     Split, Splitter, Steps, Unavailable, Witness,
 };
 
+use self::cut_layout::CutKinds;
+pub use self::design::Design;
+pub(crate) use self::late::LateSlices;
+use self::layout::{Kind, Kinds};
+use self::traffic::{Traffic, generate};
+use crate::batch::replay::Replay;
 use crate::batch::{self, BindingInput, Input, PaymentsSplitter};
-use crate::cut::memory::{Access, Clock};
-use crate::cut::{Counts, CutKinds, LateSlices, Map};
-use crate::design::example_accounts;
+use crate::clock::{Access, Clock};
+use crate::filled::Filled;
 use crate::gadgets::{Checked, Rows, SHARED_PER_SLOT, TUPLE_VALUES, binding_step, public_inputs, slot_step};
-use crate::layout::{Kind, Kinds};
-use crate::replay::{Filled, Replay};
-use crate::slices::Slices;
-use crate::{
-    Arrangement, Checkpoint, Cut, Design, Params, ParamsError, PaymentField, Role, State, Traffic, generate, lanes,
-};
+use crate::slices::{Counts, Map, Slices, time_bits};
+use crate::{Arrangement, Checkpoint, Cut, Params, ParamsError, PaymentField, Role, State, lanes};
 
 /// The root and the payments hash each enter a slice, and leave it.
 const CHECKPOINT_LINKS: u32 = 4;
 /// Beside its records' links, a binding slice has one for each public input and start, and two for each carried value.
 const BINDING_OTHER_LINKS_MAX: u32 = 7 + 4 + 2 * 5;
+/// How many made-up accounts pay each other in [`Circuit::example`](tutti_circuit::Circuit::example).
+const EXAMPLE_ACCOUNTS: u32 = 1024;
 
 /// A payment circuit: `Payments<F>` is `payments` over the field `F`. Its public inputs are the old root, the old payments hash, the new root and the new hash.
 ///
@@ -108,7 +118,7 @@ impl<R: Design> Payments<R> {
             return Err(ParamsError::Cut);
         };
         let checked = Checked::of(params.hash_slices.unwrap_or(1));
-        let (slot, slot_inputs) = R::slot_step(params, checked, Some((cut, crate::cut::time_bits(capacity))));
+        let (slot, slot_inputs) = R::slot_step(params, checked, Some((cut, time_bits(capacity))));
         let slots = Steps::new(slot, per_slice / R::SLOTS_PER_STEP).within(rows_log2)?;
         let counts = Counts::new(&Rows::<R>::new(params), params, cut, [capacity, per_slice], checked)
             .ok_or(ParamsError::Cut)?;
@@ -377,4 +387,9 @@ impl<R: Design> Circuit<R::Field> for Payments<R> {
         let mut state = State::for_tests(example_accounts(self.cut()), self.chain_id());
         Ok(Example::Batch(generate(&mut state, self, Traffic::default())))
     }
+}
+
+/// The accounts for [`Circuit::example`](tutti_circuit::Circuit::example).
+fn example_accounts(cut: Option<Cut>) -> u32 {
+    cut.map_or(EXAMPLE_ACCOUNTS, |cut| cut.accounts_max().min(EXAMPLE_ACCOUNTS))
 }

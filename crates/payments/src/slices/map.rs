@@ -12,9 +12,8 @@ use std::ops::Range;
 
 use tutti_circuit::{Footprint, RareSlices, Shape, SliceId};
 
-use super::Cut;
-use crate::gadgets::{Checked, Rows, collected_values};
-use crate::{Design, Params};
+use crate::gadgets::{Checked, Gates, Rows, collected_values};
+use crate::{Cut, Params};
 
 /// What a slice proves.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -46,7 +45,7 @@ pub(crate) struct Counts {
 
 impl Counts {
     /// `None` if the head, or a step of a collector, a tree slice or a plain slice, does not fit in a slice.
-    pub fn new<R: Design>(
+    pub fn new<R: Gates>(
         rows: &Rows<R>,
         params: Params,
         cut: Cut,
@@ -106,7 +105,7 @@ impl Counts {
 }
 
 /// Rounds a count of slots down to whole steps.
-pub(crate) fn whole_steps<R: Design>(slots: u32) -> u32 {
+pub(crate) fn whole_steps<R: Gates>(slots: u32) -> u32 {
     slots - slots % R::SLOTS_PER_STEP
 }
 
@@ -138,7 +137,7 @@ pub(crate) struct Extent {
 }
 
 impl Map {
-    pub fn new<R: Design>(cut: Cut, counts: Counts, blobs: bool) -> Self {
+    pub fn new<R: Gates>(cut: Cut, counts: Counts, blobs: bool) -> Self {
         let runs = |role, slots: Range<u64>, each: u32| {
             slots.clone().step_by(each as usize).map(move |start| (role, start..slots.end.min(start + u64::from(each))))
         };
@@ -171,7 +170,7 @@ impl Map {
     }
 
     /// Bounds that need no rows to be built.
-    pub fn footprint<R: Design>(&self, shape: &Shape) -> Footprint {
+    pub fn footprint<R: Gates>(&self, shape: &Shape) -> Footprint {
         const BRANCH_LINKS: u32 = 4;
         // No slice has more links for its public inputs, its constants and the values that it carries.
         let other_links = if R::HAS_TALLY { 48 } else { 32 };
