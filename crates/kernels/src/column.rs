@@ -63,8 +63,13 @@ impl<F: Scalar> Column<F> {
 
     /// The column of `value(row)`, filled by all threads.
     pub fn from_fn(len: usize, value: impl Fn(usize) -> F + Sync) -> Self {
+        Self::starting_with(len, len, value)
+    }
+
+    /// A column of `len` whose first `filled` rows are `value(row)`. The others are [stale](Column::stale).
+    pub(crate) fn starting_with(len: usize, filled: usize, value: impl Fn(usize) -> F + Sync) -> Self {
         let mut column = Self::stale(len);
-        column.par_chunks_mut(ROWS_PER_TASK).enumerate().for_each(|(task, cells)| {
+        column[..filled].par_chunks_mut(ROWS_PER_TASK).enumerate().for_each(|(task, cells)| {
             cells.iter_mut().zip(task * ROWS_PER_TASK..).for_each(|(cell, row)| *cell = value(row));
         });
         column

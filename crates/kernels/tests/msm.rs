@@ -6,7 +6,7 @@ use ark_ff::{AdditiveGroup, Field, PrimeField, UniformRand};
 use ark_std::rand::Rng;
 use ark_std::rand::seq::SliceRandom;
 use ark_std::test_rng;
-use tutti_kernels::{Backend, Bases, Column, Group, PreparedBases, ShiftedBases, Shifting};
+use tutti_kernels::{Backend, Bases, Group, PreparedBases, ShiftedBases, Shifting};
 
 type Bn254 = ark_bn254::g1::Config;
 type Bls12_381 = ark_bls12_381::g1::Config;
@@ -90,8 +90,8 @@ fn sums_are_right<G: Group>(len: usize, kinds_of_bases: usize, threads: &[usize]
                 let sums = [bases.msm(&scalars), prepared.msm(&scalars)].into_iter();
                 let sums = Vec::from_iter(sums.chain(shifted.iter().map(|table| table.msm(&scalars))));
                 assert_eq!(sums, [expected; 5], "{len} {kind} scalars, {bases_kind} bases, {how}");
-                let column = Column::from_slice(&scalars);
-                let sums = [prepared.msm_with_repeats(column.clone()), shifted[1].msm_with_repeats(column)];
+                let scalar = |index: usize| scalars.get(index).copied().unwrap_or_default();
+                let sums = [prepared.msm_with_repeats(scalar), shifted[1].msm_with_repeats(scalar)];
                 assert_eq!(sums, [expected; 2], "{len} {kind} scalars that may repeat, {bases_kind} bases, {how}");
             });
         }

@@ -100,6 +100,6 @@ impl<G: Group> Bases<G> {
     /// If a scalar other than zero has no point.
     pub fn msm(&self, scalars: &[G::ScalarField]) -> Projective<G> {
         let plan = |len, are_long| plain_plan::<G>(len, are_long, threads::share());
-        msm(&stored_adder(), &self.points, self.len(), scalars, plan)
+        msm(&stored_adder(), &self.points, self.len(), scalars, scalars.len(), plan)
     }
 }

@@ -44,9 +44,15 @@ pub(crate) struct Offsets {
 }
 
 impl<F: Scalar> Digits<F> {
-    /// Recodes the first `len` scalars. The memory is for all of them, since the pool has columns of that size.
-    pub(crate) fn new(scalars: &[F], len: usize, windows: Windows, kernels: &'static dyn Kernels<F::Group>) -> Self {
-        let (memory, scalars) = (Column::stale(scalars.len().next_multiple_of(BLOCK_LEN)), &scalars[..len]);
+    /// Recodes the scalars, in the memory of a column of `column_len`, which is at least as long.
+    pub(crate) fn new(
+        scalars: &[F],
+        column_len: usize,
+        windows: Windows,
+        kernels: &'static dyn Kernels<F::Group>,
+    ) -> Self {
+        assert!(scalars.len() <= column_len, "the digits fit in their column");
+        let memory = Column::stale(column_len.next_multiple_of(BLOCK_LEN));
         let span = |window: usize| {
             let (first, span) = (window / windows.count * HALF_BITS, windows.span(window % windows.count));
             first + span.start..first + span.end

@@ -49,13 +49,23 @@ impl<G: Group> From<Bases<G>> for PreparedBases<G> {
 impl<G: Group> PreparedBases<G> {
     /// As [`Bases::msm`].
     pub fn msm(&self, scalars: &[G::ScalarField]) -> Projective<G> {
-        let plan = |len, are_long| plain_plan::<G>(len, are_long, threads::share());
-        msm(&self.adder(), &self.points, self.len(), scalars, plan)
+        self.msm_in(scalars, scalars.len())
     }
 
-    /// The same sum, sooner if some scalars are equal. Looking for those takes about a hundredth of an MSM.
-    pub fn msm_with_repeats(&self, mut scalars: Column<G::ScalarField>) -> Projective<G> {
-        repeats::take(&self.adder(), &self.points, &mut scalars) + self.msm(&scalars)
+    /// The sum of each point times `scalar(index)`, sooner if some scalars are equal. Looking for those takes about a
+    /// hundredth of an MSM.
+    pub fn msm_with_repeats(&self, scalar: impl Fn(usize) -> G::ScalarField + Sync) -> Projective<G> {
+        let column_len = match &self.points {
+            Points::Own(points) => points.len(),
+            Points::Pooled(memory, _) => memory.len(),
+        };
+        let mut scalars = Column::starting_with(column_len, self.len(), scalar);
+        repeats::take(&self.adder(), &self.points, &mut scalars) + self.msm_in(&scalars[..self.len()], column_len)
+    }
+
+    fn msm_in(&self, scalars: &[G::ScalarField], column_len: usize) -> Projective<G> {
+        let plan = |len, are_long| plain_plan::<G>(len, are_long, threads::share());
+        msm(&self.adder(), &self.points, self.len(), scalars, column_len, plan)
     }
 
     /// The sum of each of some small sets of these points. Set `k` has those at `members[bounds[k]..bounds[k + 1]]`.

@@ -5,7 +5,7 @@ use std::iter::successors;
 use std::mem::replace;
 
 use ark_ec::short_weierstrass::Projective;
-use ark_ff::{AdditiveGroup, Zero};
+use ark_ff::AdditiveGroup;
 
 use super::{Bases, msm, plain_plan, sums};
 use crate::interface::form::Adder;
@@ -15,7 +15,8 @@ use crate::{Column, Group, Scalar, threads};
 const SET_LEN_MAX: usize = 64;
 const LONG_SET_LEN_MIN: usize = 5;
 
-/// The sum of the terms whose scalars repeat, or of most of them. Those scalars are set to zero. It borrows three columns.
+/// The sum of the terms whose scalars repeat, or of most of them. Those scalars are set to zero. Only as many count as
+/// there are points. It borrows three columns.
 pub(super) fn take<G: Group>(adder: &Adder<G>, points: &[G::Point], scalars: &mut [G::ScalarField]) -> Projective<G> {
     // Whole columns, so that their memory comes from the pool.
     let column_len = scalars.len();
@@ -26,7 +27,7 @@ pub(super) fn take<G: Group>(adder: &Adder<G>, points: &[G::Point], scalars: &mu
     let (table, rest) = bytemuck::cast_slice_mut::<_, u32>(lists.bytes_mut()).split_at_mut(2 * column_len);
     let (earlier, rest) = rest.split_at_mut(column_len);
     let (members, bounds) = rest.split_at_mut(column_len);
-    let scalars = &mut scalars[..column_len.min(points.len())];
+    let scalars = &mut scalars[..points.len()];
     if link(scalars, &mut table[..scalars.len().next_power_of_two()], earlier) == 0 {
         return Projective::ZERO;
     }
@@ -37,9 +38,9 @@ pub(super) fn take<G: Group>(adder: &Adder<G>, points: &[G::Point], scalars: &mu
     bounds[0] = 0;
     // Long sets come first, so that the batches which only they need are full.
     for len_min in [LONG_SET_LEN_MIN, 2] {
-        for last in (0..scalars.len() as u32).rev().filter(|&last| earlier[last as usize] != last) {
+        for last in (0..scalars.len() as u32).rev() {
             let chain = || successors(Some(last), |&at| Some(earlier[at as usize]).filter(|&earlier| earlier != at));
-            if scalars[last as usize].is_zero() || sets == sets_max || chain().nth(len_min - 1).is_none() {
+            if earlier[last as usize] == last || sets == sets_max || chain().nth(len_min - 1).is_none() {
                 continue;
             }
             values[sets] = scalars[last as usize];
@@ -47,17 +48,18 @@ pub(super) fn take<G: Group>(adder: &Adder<G>, points: &[G::Point], scalars: &mu
                 (scalars[member as usize], members[taken]) = (G::ScalarField::ZERO, member);
                 taken += 1;
             }
+            members[bounds[sets] as usize..taken].iter().for_each(|&member| earlier[member as usize] = member);
             sets += 1;
             bounds[sets] = taken as u32;
         }
     }
-    values[sets..].fill(G::ScalarField::ZERO);
 
     let mut memory = Column::<G::ScalarField>::stale(column_len);
     let of_sets = bytemuck::cast_slice_mut(&mut memory.bytes_mut()[..sets * Bases::<G>::POINT_BYTES]);
     sums::of_sets(adder, points, &bounds[..=sets], members, of_sets);
     drop(lists);
-    msm(adder, of_sets, sets, &values, |len, are_long| plain_plan::<G>(len, are_long, threads::share()))
+    let plan = |len, are_long| plain_plan::<G>(len, are_long, threads::share());
+    msm(adder, of_sets, sets, &values[..sets], column_len, plan)
 }
 
 /// Gives each scalar the place of an `earlier` one that equals it, or else its own, and counts the first kind. No two

@@ -206,7 +206,8 @@ fn check_halves_at_their_largest<G: Group>() {
     for &backend in Backend::available() {
         for windows in Windows::all_split(G::ScalarField::MODULUS_BIT_SIZE as usize) {
             let plan = |_, _| Plan::shifted(windows, windows.count, 1);
-            let sum = backend.run(1, || super::msm::<G>(&stored_adder(), &bases.points, bases.len(), &scalars, plan));
+            let sum = backend
+                .run(1, || super::msm::<G>(&stored_adder(), &bases.points, bases.len(), &scalars, scalars.len(), plan));
             assert_eq!(sum, expected, "{backend}, {windows:?}");
         }
     }
@@ -238,8 +239,9 @@ fn check_bands(windows: Windows, threads: usize, band_bits: usize) {
     let plan = |_, _| Plan::shifted(windows, windows.count, threads);
     assert!(plan(0, true).tasks().all(|(_, band)| band.len() == 1 << band_bits));
     for &backend in Backend::available() {
-        let sum =
-            backend.run(3, || super::msm::<Bls12_381>(&stored_adder(), &bases.points, bases.len(), &scalars, plan));
+        let sum = backend.run(3, || {
+            super::msm::<Bls12_381>(&stored_adder(), &bases.points, bases.len(), &scalars, scalars.len(), plan)
+        });
         assert_eq!(sum, expected, "{backend}");
     }
 }

@@ -65,7 +65,7 @@ impl<C: Curve> SliceKey<C> {
         let copies = self.shifted.get();
         let sums = copies.as_ref().and_then(|copies| loaded.shifted_sets().get(copies, column));
         wires::commit_by_sets(slice, column, &self.bases, sums.as_deref()).unwrap_or_else(|| {
-            let OnDomain(values) = wires::on_domain(slice, column);
+            let values = wires::by_row(slice, column);
             match copies.as_ref().and_then(|copies| copies.finished.get()) {
                 Some(shifted) => shifted.msm_with_repeats(values),
                 None => self.bases.msm_with_repeats(values),

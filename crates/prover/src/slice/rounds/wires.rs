@@ -29,25 +29,28 @@ pub fn commit_by_sets<G: Group>(
 ) -> Option<Projective<G>> {
     let of_wire @ RowSets { bounds, rows } = slice.fixed.prepared.sets[column].as_ref()?;
     let variables = &slice.tables().variables[column];
-    // Padded to a whole column, so that its memory comes from the pool.
-    let values = |sets: Range<usize>| {
-        let starts = &bounds[sets];
-        let value = |&start: &u32| slice.witness[variables[rows[start as usize] as usize] as usize];
-        Column::from_fn(variables.len(), |set| starts.get(set).map(value).unwrap_or_default())
-    };
-    let sets = of_wire.count();
+    let value = |set: usize| slice.witness[variables[rows[bounds[set] as usize] as usize] as usize];
     if let Some(shifted) = shifted {
-        return Some(shifted.msm_with_repeats(values(0..sets)));
+        return Some(shifted.msm_with_repeats(value));
     }
+    let sets = of_wire.count();
     // As many sets at a time as a column's memory has room for the points of.
     let parts = (0..sets).step_by(key.sums_max()).map(|first| first..sets.min(first + key.sums_max()));
-    Some(parts.map(|part| key.sums(&bounds[part.start..=part.end], rows).msm_with_repeats(values(part))).sum())
+    let commit = |part: Range<usize>| {
+        key.sums(&bounds[part.start..=part.end], rows).msm_with_repeats(|index| value(part.start + index))
+    };
+    Some(parts.map(commit).sum())
+}
+
+/// One wire's value in each row.
+pub fn by_row<F: Scalar>(slice: &Slice<F>, column: usize) -> impl Fn(usize) -> F + Sync {
+    let variables = &slice.tables().variables[column];
+    |row| slice.witness[variables[row] as usize]
 }
 
 /// One wire's values.
 pub fn on_domain<F: Scalar>(slice: &Slice<F>, column: usize) -> OnDomain<F> {
-    let variables = &slice.tables().variables[column];
-    OnDomain(Column::from_fn(variables.len(), |row| slice.witness[variables[row] as usize]))
+    OnDomain(Column::from_fn(slice.tables().rows(), by_row(slice, column)))
 }
 
 /// The most rows in one set. Adding up the sets takes one batch of additions for each row of the largest, so a variable
