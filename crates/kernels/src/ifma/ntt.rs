@@ -19,6 +19,10 @@ const PREFETCH_ROWS: usize = 8;
 /// A part of a tile this long stays in the first-level cache, so it is finished layer by layer.
 const LEAF_LEN_MAX: usize = 64;
 
+/// A row's twist is that of its run of so many rows, times a power of the ratio. Both are spread, so the two products
+/// take 120 IFMA, where a running twist and a plain product with it would take 160.
+const TWIST_RUN_LEN: usize = 8;
+
 pub(crate) struct Ntt<'a, F: Scalar> {
     transform: &'a Transform<'a, F>,
     twiddles: Vec<Spread<F, 5>>,
@@ -74,16 +78,13 @@ impl<F: Scalar> Passes<F> for Ntt<'_, F> {
             self.load_twisted(&mut strip, tile);
             let next = strip.address(0).wrapping_add(STRIP_WIDTH);
             let ahead = [tile.len(), 0].map(|rows_left| Ahead { next, stride: self.transform.height, rows_left });
-            self.butterflies(tile, Self::TWISTED_BOUND, ahead);
+            self.butterflies(tile, SCALED_BOUND, ahead);
             self.store_output(tile, &mut strip);
         });
     }
 }
 
 impl<F: Scalar> Ntt<'_, F> {
-    /// The bound of a loaded value times a twist: 3 on BN254, and 4 on BLS12-381.
-    const TWISTED_BOUND: u64 = LOADED_BOUND * SCALED_BOUND / Scalars::<F>::FACTOR_BOUND + 2;
-
     ifma! {
         fn load_input(&self, input: &[F], tile: &mut [Scalars<F>]) {
             let width = self.transform.width;
@@ -108,12 +109,25 @@ impl<F: Scalar> Ntt<'_, F> {
 
         fn load_twisted(&self, strip: &mut Strip<F>, tile: &mut [Scalars<F>]) {
             align_stack();
-            let ratios = SpreadLanes::new(Scalars::load(eight(self.transform.twist_ratios, strip.column)));
-            let mut twists = Scalars::load(eight(self.transform.twist_firsts, strip.column)).shrink();
-            for (row, slot) in tile.iter_mut().enumerate() {
-                prefetch::<F, STRIP_WIDTH>(strip.address(row + PREFETCH_ROWS));
-                *slot = Scalars::load(strip.row(row)) * twists;
-                twists = ratios.times(&twists).ripple();
+            // `powers[k]` is the ratios to the power k + 1.
+            let mut power = Scalars::load(eight(self.transform.twist_ratios, strip.column));
+            let mut powers = [SpreadLanes::new(power); TWIST_RUN_LEN];
+            for k in 1..TWIST_RUN_LEN {
+                power = powers[0].times(&power).carry();
+                powers[k] = SpreadLanes::new(power);
+            }
+            let mut firsts = Scalars::load(eight(self.transform.twist_firsts, strip.column));
+            for (run, slots) in tile.chunks_mut(TWIST_RUN_LEN).enumerate() {
+                let of_run = SpreadLanes::new(firsts);
+                firsts = powers[TWIST_RUN_LEN - 1].times(&firsts).carry();
+                for (k, slot) in slots.iter_mut().enumerate() {
+                    let row = run * TWIST_RUN_LEN + k;
+                    prefetch::<F, STRIP_WIDTH>(strip.address(row + PREFETCH_ROWS));
+                    *slot = of_run.times(&Scalars::load(strip.row(row)));
+                }
+                for (slot, power) in slots[1..].iter_mut().zip(&powers) {
+                    *slot = power.times(&slot.ripple());
+                }
             }
         }
 

@@ -145,6 +145,7 @@ impl<F: Scalar> Scalars<F> {
 }
 
 /// A [`Spread`] with another constant in each lane.
+#[derive(Clone, Copy)]
 pub(super) struct SpreadLanes<F>([Scalars<F>; 5]);
 
 impl<F: Scalar> SpreadLanes<F> {
