@@ -95,10 +95,10 @@ ifma! {
     fn invert<F: Modulus<N> + Coordinate, const N: usize>([a, b]: [Lanes<F, N>; 2]) -> Option<[Lanes<F, N>; 2]> {
         align_stack();
         let (a, b) = (a.carry(), b.carry());
-        let (mut all, mut others) = ((a * b).carry(), Lanes::splat(&F::R));
+        let (mut all, mut others) = ((a * b).carry(), Lanes::ZERO);
         for bit in [1, 2, 4] {
             let partner = all.permute(Vector::new(std::array::from_fn(|lane| lane as u64 ^ bit)));
-            (all, others) = ((all * partner).carry(), (others * partner).carry());
+            (all, others) = ((all * partner).carry(), if bit == 1 { partner } else { (others * partner).carry() });
         }
         let inverse = -F::from_limbs(all.canonical().lane(0)).inverse_quickly()?;
         let inverses = (others * Lanes::splat(&inverse.to_limbs())).carry();
