@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tutti_circuit::{Cell, Layout, Shape, SliceId, Template, UNUSED};
-use tutti_kernels::{Expr, Formula, Scalar, dot};
+use tutti_kernels::{Column, Expr, Formula, Scalar, dot};
 use tutti_verifier::domain::{column_shifts, delta, powers, root_of_unity};
 use zeroize::Zeroizing;
 
@@ -29,6 +29,9 @@ pub(crate) struct Tables<F> {
     high_labels: Vec<F>,
     low_labels: Vec<F>,
 }
+
+/// A template's labels, times some factor.
+pub(crate) struct ScaledLabels<F: Scalar>(Column<F>);
 
 /// How one slice's permutation columns differ from its template's.
 pub(crate) struct Relabelling<F> {
@@ -76,9 +79,22 @@ impl<F: Scalar> Tables<F> {
 
     /// The template's own permutation column, before any [`Relabelling`].
     pub fn sigma<'a>(&'a self, rows: &'a Formula<'a, F>, column: usize) -> Expr<'a, F> {
+        self.sigma_from(rows, &self.high_labels, column)
+    }
+
+    /// The labels times `factor`, for [`Tables::scaled_sigma`].
+    pub fn scale_labels(&self, factor: F) -> ScaledLabels<F> {
+        ScaledLabels((Formula::new(self.high_labels.len()).column(&self.high_labels) * factor).collect())
+    }
+
+    /// [`Tables::sigma`] times a factor. The factor is in a short table, so it costs the rows no product.
+    pub fn scaled_sigma<'a>(&'a self, rows: &'a Formula<'a, F>, by: &'a ScaledLabels<F>, column: usize) -> Expr<'a, F> {
+        self.sigma_from(rows, &by.0, column)
+    }
+
+    fn sigma_from<'a>(&'a self, rows: &'a Formula<'a, F>, high_labels: &'a [F], column: usize) -> Expr<'a, F> {
         let (cells, split) = (&self.successors[column * self.rows()..][..self.rows()], self.low_labels.len().ilog2());
-        rows.lookup_bits(&self.high_labels, cells, split..u32::BITS)
-            * rows.lookup_bits(&self.low_labels, cells, 0..split)
+        rows.lookup_bits(high_labels, cells, split..u32::BITS) * rows.lookup_bits(&self.low_labels, cells, 0..split)
     }
 
     /// [`Tables::sigma`] in one cell.
@@ -86,7 +102,8 @@ impl<F: Scalar> Tables<F> {
         self.label(self.successors[cell.index(self.rows_log2) as usize])
     }
 
-    fn label(&self, index: u32) -> F {
+    /// `u^s·ω^j`, for the cell with this [`Cell::index`].
+    pub fn label(&self, index: u32) -> F {
         let low_len = self.low_labels.len();
         self.high_labels[index as usize / low_len] * self.low_labels[index as usize % low_len]
     }

@@ -95,6 +95,11 @@ impl<'a, F: Scalar> Formula<'a, F> {
         columns
     }
 
+    /// Adds each of several expressions to its target, in one pass.
+    pub fn add_to<const N: usize>(&'a self, outputs: [Expr<'a, F>; N], targets: [&mut [F]; N]) {
+        self.store(outputs, targets, true);
+    }
+
     /// The sums over all rows of several expressions, in one pass.
     pub fn sums<const N: usize>(&'a self, outputs: [Expr<'a, F>; N]) -> [F; N] {
         let job = self.compile(&outputs);

@@ -21,11 +21,11 @@ pub fn product<F: Scalar>(slice: &Slice<F>, challenges: AfterWires<F>) -> Produc
     // g = Π_s (wire_s + η·S_s + γ), at first with the template's S. The loop over the links, below, corrects their
     // rows.
     let [f, mut g] = {
-        let rows = slice.formula();
+        let (by_eta, rows) = (slice.tables().scale_labels(challenges.eta), slice.formula());
         let wires = slice.wires(&rows);
         let [fa, fb, fc] = factors_of_f(slice, &rows, wires, F::ONE, challenges);
         let constant = constant_term(slice, challenges);
-        let [ga, gb, gc] = [0, 1, 2].map(|s| wires[s] + slice.tables().sigma(&rows, s) * challenges.eta + constant);
+        let [ga, gb, gc] = [0, 1, 2].map(|s| wires[s] + slice.tables().scaled_sigma(&rows, &by_eta, s) + constant);
         rows.collect([fa * fb * fc, ga * gb * gc])
     };
     batch_invert(&mut g);
@@ -49,8 +49,8 @@ pub fn factors_of_f<'a, F: Scalar>(
     challenges: AfterWires<F>,
 ) -> [Expr<'a, F>; 3] {
     let constant = constant_term(slice, challenges);
-    let label = |s: usize| rows.geometric(challenges.eta * column_shifts::<F>()[s] * shift, slice.domain().generator());
-    [0, 1, 2].map(|s| wires[s] + label(s) + constant)
+    let eta_x = rows.geometric(challenges.eta * shift, slice.domain().generator());
+    [0, 1, 2].map(|s| wires[s] + eta_x * column_shifts::<F>()[s] + constant)
 }
 
 /// `η·δ·μ^i + γ`, which every factor of `f` and `g` has.

@@ -17,6 +17,7 @@ use self::size::RunSize;
 use super::memory::at_alpha::AtAlpha;
 use super::memory::loaded::Lease;
 use super::rounds::basis::OnDomain;
+use super::rounds::opening::Evaluated;
 use super::rounds::product::{Product, product};
 use super::rounds::quotient::{LOW_COSETS, Polynomial};
 use super::rounds::{Slice, opening};
@@ -31,7 +32,7 @@ pub struct SliceRun<C: Curve> {
     slice: Slice<C::Scalar>,
     product: Option<Product<C::Scalar>>,
     quotient: Quotient<C::Scalar>,
-    at_alpha: Option<Arc<AtAlpha<C::Scalar>>>,
+    at_alpha: Option<WithAlpha<C::Scalar>>,
     size: RunSize<C::Scalar>,
     /// This field is declared last so that it is dropped last: the columns above must be freed before the lease gives
     /// up their room.
@@ -127,33 +128,47 @@ impl<C: Curve> SliceRun<C> {
             return;
         }
         let _span = debug_span!("product").entered();
-        self.product = None;
+        (self.product, self.at_alpha) = (None, None);
         self.quotient.forget_product();
         self.product = Some(product(&self.slice, challenges.after_wires));
     }
 
     fn values(&mut self, challenges: &SliceChallenges<C::Scalar>) -> [C::Scalar; 16] {
         let of = Of { slice: &self.slice, loaded: &self.lease.slice };
-        let product = self.product.as_ref().expect("the product was just made");
         // The values need no quotient, but now that alpha is known, one that is here can shrink.
         self.quotient.fold(of, challenges.after_product, challenges.alpha);
-        let at_alpha = self.at_alpha.insert(AtAlpha::shared(of.loaded, challenges.alpha));
-        let lagranges = at_alpha.lagranges(of.loaded);
-        opening::values(of.slice, &product.z, &lagranges, at_alpha.values(of.loaded, &lagranges), challenges)
+        let (_, evaluated) = self.evaluate(challenges.alpha);
+        opening::values(&self.slice, &evaluated, challenges)
     }
 
     fn opening(&mut self, challenges: &SliceChallenges<C::Scalar>) -> OnDomain<C::Scalar> {
         let of = Of { slice: &self.slice, loaded: &self.lease.slice };
-        let product = self.product.as_ref().expect("the product was just made");
         let kept = self.quotient.fold(of, challenges.after_product, challenges.alpha);
         // This is a run's last task, unless a round is repeated.
         self.quotient = Quotient::default();
-        let at_alpha = self.at_alpha.insert(AtAlpha::shared(of.loaded, challenges.alpha));
+        let (at_alpha, evaluated) = self.evaluate(challenges.alpha);
+        let of = Of { slice: &self.slice, loaded: &self.lease.slice };
+        let product = self.product.as_ref().expect("the product was just made");
         let folded =
-            kept.unwrap_or_else(|| Arc::new(residue_at_alpha(of, product, challenges.after_product, at_alpha)));
-        opening::opening(of.slice, &product.z, &folded, &at_alpha.lagranges(of.loaded), challenges)
+            kept.unwrap_or_else(|| Arc::new(residue_at_alpha(of, product, challenges.after_product, &at_alpha)));
+        opening::opening(of.slice, product, &folded, (&evaluated, &at_alpha.lagranges(of.loaded)), challenges)
+    }
+
+    fn evaluate(&mut self, alpha: C::Scalar) -> WithAlpha<C::Scalar> {
+        self.at_alpha.take_if(|(at_alpha, _)| at_alpha.alpha != alpha);
+        let (loaded, product) = (&self.lease.slice, self.product.as_ref().expect("the product was just made"));
+        let evaluate = || {
+            let at_alpha = AtAlpha::shared(loaded, alpha);
+            let lagranges = at_alpha.lagranges(loaded);
+            let evaluated = opening::evaluate(&self.slice, &product.z, &lagranges, at_alpha.values(loaded, &lagranges));
+            (at_alpha, evaluated)
+        };
+        self.at_alpha.get_or_insert_with(evaluate).clone()
     }
 }
+
+/// What a run shares with others at an `α`, and its own values there.
+type WithAlpha<F> = (Arc<AtAlpha<F>>, Evaluated<F>);
 
 fn point<C: Curve>(point: Projective<C::G1>) -> Bytes {
     compressed::compress::<C>(point.into_affine())

@@ -17,16 +17,17 @@ use std::sync::Arc;
 
 use tutti_kernels::{Column, Expr, Formula, Scalar};
 
-use super::{Cosets, FixedPolynomial, Polynomial};
+use super::{Cosets, FixedPolynomial, LOW_COSETS, Polynomial};
 use crate::challenges::AfterProduct;
 use crate::slice::rounds::Slice;
-use crate::slice::rounds::basis::{Coefficients, Coset, OnCoset, OnDomain};
+use crate::slice::rounds::basis::{Coset, OnCoset, OnDomain};
 use crate::slice::rounds::product::{self, Product};
 
 /// One pass has room for so many fixed polynomials that no cache holds.
 const UNCACHED_IN_ONE_PASS_MAX: usize = 2;
 
-/// `N(t)` for the `t` of each of `cosets`. `fifth_powers` has those terms on each, or is empty.
+/// `N(t)` for the `t` of each of `cosets`, which are one or [`LOW_COSETS`].
+/// `fifth_powers` has those terms on each, or is empty.
 pub fn residues<F: Scalar>(
     slice: &Slice<F>,
     source: &mut impl Cosets<F>,
@@ -80,7 +81,7 @@ impl<F: Scalar> Terms<'_, F> {
         fixed: &BTreeMap<FixedPolynomial, Arc<OnCoset<F>>>,
         wires: &Wires<F>,
         z: &OnCoset<F>,
-        mut sum: Option<OnCoset<F>>,
+        sum: Option<OnCoset<F>>,
     ) -> (OnCoset<F>, Option<OnCoset<F>>) {
         use FixedPolynomial::*;
         let (coset, rows) = (z.coset, self.slice.formula());
@@ -92,14 +93,25 @@ impl<F: Scalar> Terms<'_, F> {
         if fixed.contains_key(&Fifth(0)) {
             m += read(Fifth(0)) * wires[0].pow5() + read(Fifth(1)) * wires[1].pow5();
         }
-        if let Some(sum) = &mut sum {
-            m.add_to(sum);
+        if coset.index > 0 {
+            return match sum {
+                Some(mut sum) => {
+                    m.add_to(&mut sum);
+                    (sum, None)
+                }
+                None => (OnCoset { coset, values: m.collect() }, None),
+            };
         }
-        let k = (coset.index == 0).then(|| {
-            let k = (0..3).fold(self.start(read(FirstRow), z_here), |k, s| k + read(Linear(s)) * wires[s]);
-            OnCoset { coset, values: k.collect() }
-        });
-        (sum.unwrap_or_else(|| OnCoset { coset, values: m.collect() }), k)
+        let k = (0..3).fold(self.start(read(FirstRow), z_here), |k, s| k + read(Linear(s)) * wires[s]);
+        let [m, k] = match sum {
+            Some(OnCoset { values: mut sum, .. }) => {
+                let mut linear = Column::zeros(z.len());
+                rows.add_to([m, k], [&mut sum, &mut linear]);
+                [sum, linear]
+            }
+            None => rows.collect([m, k]),
+        };
+        (OnCoset { coset, values: m }, Some(OnCoset { coset, values: k }))
     }
 
     /// Takes several passes, so that it holds at most one fixed polynomial that is not cached.
@@ -217,33 +229,38 @@ impl<F: Scalar> WirePlusSigma<F> {
 /// ```text
 /// K(t_j) = ρ_j·K(t_1) + (1 − ρ_j)·K(1)        where ρ_j = (t_j − 1) / (t_1 − 1)
 /// ```
-fn solve<F: Scalar>(slice: &Slice<F>, mut m: Vec<OnCoset<F>>, k: OnCoset<F>) -> Vec<OnDomain<F>> {
-    let domain = slice.domain();
-    let ratios = Vec::from_iter(m.iter().map(|m| (m.coset.t(domain) - F::ONE) / (k.coset.t(domain) - F::ONE)));
-
-    // M(t_j) + ρ_j·K(t_1). The two are added before they go to the domain, so that K takes one NTT, or none if alone.
-    let mut residues = Vec::new();
-    if let [only] = &mut m[..] {
-        slice.formula().column(&k).add_to(only);
-        drop(k);
-        residues.push(only.interpolate(domain).on_domain(domain));
-    } else {
-        let k = { k }.interpolate(domain);
-        for (m, &ratio) in m.into_iter().zip(&ratios) {
-            let mut sum: Coefficients<F> = { m }.interpolate(domain);
-            (slice.formula().column(&k) * ratio).add_to(&mut sum);
-            residues.push(sum.on_domain(domain));
-        }
-    }
-
-    // The first row of z is 1, so the start of the running product is zero on the domain, and K(1) can do without it.
-    let rows = slice.formula();
-    let [a, b, c] = slice.wires(&rows);
+fn solve<F: Scalar>(slice: &Slice<F>, m: Vec<OnCoset<F>>, k: OnCoset<F>) -> Vec<OnDomain<F>> {
+    let (domain, rows) = (slice.domain(), slice.formula());
     let [qa, qb, qc, .., qk] = slice.tables().selectors(&rows);
-    let k_on_domain = (residues.len() > 1).then(|| (qa * a + qb * b + qc * c).collect());
-    let k_on_domain = k_on_domain.as_ref().map_or(rows.constant(F::ZERO), |values| rows.column(values));
-    for (residue, ratio) in residues.iter_mut().zip(ratios) {
-        (qk + k_on_domain * (F::ONE - ratio)).add_to(residue);
+    let mut residues = match <[_; LOW_COSETS]>::try_from(m) {
+        Ok(m) => {
+            let ratios = m.each_ref().map(|m| (m.coset.t(domain) - F::ONE) / (k.coset.t(domain) - F::ONE));
+            // M(t_j) + ρ_j·K(t_1). The two are added before they go to the domain, so that K takes one NTT.
+            let mut sums = m.map(|m| m.interpolate(domain));
+            {
+                let (k, rows) = ({ k }.interpolate(domain), slice.formula());
+                let k = rows.column(&k);
+                rows.add_to(ratios.map(|ratio| k * ratio), sums.each_mut().map(|sum| &mut **sum));
+            }
+            let mut residues = sums.map(|sum| sum.on_domain(domain));
+            // The first row of z is 1, so the start of the running product is zero on the domain, and K(1) can do
+            // without it.
+            let [a, b, c] = slice.wires(&rows);
+            let k = qa * a + qb * b + qc * c;
+            let rest = ratios.map(|ratio| qk + k * (F::ONE - ratio));
+            rows.add_to(rest, residues.each_mut().map(|residue| &mut **residue));
+            Vec::from(residues)
+        }
+        Err(m) => {
+            let Ok([mut only]) = <[_; 1]>::try_from(m) else { unreachable!("the opening asks for one coset") };
+            slice.formula().column(&k).add_to(&mut only);
+            drop(k);
+            let mut residue = only.interpolate(domain).on_domain(domain);
+            qk.add_to(&mut residue);
+            vec![residue]
+        }
+    };
+    for residue in &mut residues {
         residue.iter_mut().zip(slice.public_inputs()).for_each(|(value, input)| *value -= input);
     }
     residues
