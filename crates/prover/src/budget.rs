@@ -16,7 +16,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
-use crate::slice::SharedCaches;
+use crate::shared_caches::SharedCaches;
 
 /// For threads' stacks, and small allocations that come and go.
 pub(crate) const OVERHEAD_BYTES: usize = 1 << 20;

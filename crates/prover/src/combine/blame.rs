@@ -2,6 +2,7 @@
 
 use ark_ec::short_weierstrass::Projective;
 use ark_ec::{AdditiveGroup, CurveGroup, VariableBaseMSM};
+use ark_ff::Field;
 use tutti_protocol::{SliceId, Verdict};
 use tutti_verifier::domain::root_of_unity;
 use tutti_verifier::{Point, Weights};
@@ -10,10 +11,19 @@ use super::draft::{Draft, value_of_f};
 use crate::pieces::{PARTS, weights_in_sum};
 use crate::{Curve, Task};
 
+/// Who is at fault for a proof that does not verify.
+pub(super) fn verdict<C: Curve>(draft: &Draft<C>) -> Verdict {
+    match culprits(draft) {
+        Ok(culprits) if culprits.is_empty() && draft.last_carry != C::Scalar::ONE => Verdict::Inconsistent,
+        Ok(culprits) => Verdict::Suspect(culprits),
+        Err(untraced) => untraced,
+    }
+}
+
 /// The slices that fail (9), the opening check for one slice, found by bisection. Slices whose errors cancel may be
 /// missed, but then they do the proof no harm. Slices that share sums can be checked only together, so a fault among those
 /// gives [`Verdict::Untraced`].
-pub(super) fn culprits<C: Curve>(draft: &Draft<C>) -> Result<Vec<SliceId>, Verdict> {
+fn culprits<C: Curve>(draft: &Draft<C>) -> Result<Vec<SliceId>, Verdict> {
     let groups = draft.replies.whole_groups();
     let failing = if holds(draft, &groups) { Vec::new() } else { bisect(draft, &groups) };
     let (alone, tied): (Vec<_>, Vec<_>) = failing.into_iter().partition(|group| group.len() == 1);

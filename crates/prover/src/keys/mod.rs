@@ -1,6 +1,7 @@
 //! SPEC.md's "Setup": the secrets, and the keys that are made from them.
 
 mod coordinator;
+pub(crate) mod copies;
 mod public;
 mod sizes;
 
@@ -18,7 +19,7 @@ use tutti_verifier::VerifyingKey;
 use tutti_verifier::domain::{first_and_last, root_of_unity};
 use zeroize::{Zeroize, Zeroizing};
 
-use crate::slice::ShiftedKey;
+use self::copies::ShiftedKey;
 use crate::{Curve, Reservation};
 
 /// `τx` and `τy`. Whoever knows either can forge proofs, so they cannot be printed or saved, and are wiped on drop.

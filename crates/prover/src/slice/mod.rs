@@ -12,8 +12,6 @@ use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 
-pub(crate) use memory::sharing::SharedCaches;
-pub(crate) use memory::shifted::ShiftedKey;
 pub(crate) use memory::sizes::Sizes;
 pub use run::{ComputeError, SliceRun};
 use tracing::{debug_span, warn};

@@ -95,7 +95,7 @@ impl<'a, F: Scalar> TaskCosets<'a, F> {
                     self.coefficients.extend(claim(1).map(|room| (polynomial, (None, room))));
                 }
                 Wish::Fixed(fixed) => {
-                    if let Some(values) = self.cache_of(fixed).and_then(|cache| cache.fill(self.loaded, fixed)) {
+                    if let Some(values) = self.cache_of(fixed).and_then(|cache| self.loaded.fill(cache, fixed)) {
                         self.hold(fixed, values);
                     }
                 }

@@ -7,9 +7,9 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use tracing::debug_span;
 use tutti_kernels::Scalar;
 
-use super::loaded::LoadedSlice;
+use super::sizes::Sizes;
 use super::{OnCosets, worth};
-use crate::budget::{Cached, Size, Worth};
+use crate::budget::{Budget, Cached, Size, Worth};
 use crate::slice::rounds::Fixed;
 use crate::slice::rounds::basis::Coset;
 use crate::slice::rounds::quotient::{FixedPolynomial, HIGH_COSETS, LOW_COSETS};
@@ -50,7 +50,13 @@ impl<F: Scalar> FixedCache<F> {
     }
 
     /// The polynomial, which is worked out and kept if it is missing and the budget has room for it.
-    pub fn fill(&self, slice: &LoadedSlice<F>, polynomial: FixedPolynomial) -> Option<Arc<OnCosets<F>>> {
+    pub fn fill(
+        &self,
+        fixed: &Fixed<F>,
+        budget: &Budget,
+        sizes: &Sizes,
+        polynomial: FixedPolynomial,
+    ) -> Option<Arc<OnCosets<F>>> {
         let (cosets, worth) = (self.cosets(polynomial), self.worth(polynomial));
         let mut polynomials = self.polynomials();
         match polynomials.get(&polynomial) {
@@ -58,12 +64,12 @@ impl<F: Scalar> FixedCache<F> {
             Some(Entry::Filled(cached)) if let Some(values) = cached.get() => return Some(values),
             _ => {}
         }
-        let size = Size { is_lasting: self.alpha.is_none(), ..slice.sizes().columns(cosets.len()) };
-        let room = slice.budget().claim(size, worth.now())?;
+        let size = Size { is_lasting: self.alpha.is_none(), ..sizes.columns(cosets.len()) };
+        let room = budget.claim(size, worth.now())?;
         polynomials.insert(polynomial, Entry::Filling);
         drop(polynomials);
 
-        let values = Arc::new(on_cosets(&slice.fixed, polynomial, cosets));
+        let values = Arc::new(on_cosets(fixed, polynomial, cosets));
         self.polynomials().insert(polynomial, Entry::Filled(room.keep(values.clone(), worth)));
         Some(values)
     }

@@ -2,18 +2,19 @@
 //! and a run holds its slice through a [`Lease`].
 
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex, Weak};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use tutti_circuit::{Layout, Shape, SliceId, Template};
-use tutti_kernels::{Domain, Scalar};
+use tutti_kernels::{Column, Domain, Scalar};
 
+use super::OnCosets;
 use super::at_alpha::AtAlpha;
 use super::fixed_cache::FixedCache;
-use super::sharing::Origin;
-use super::shifted::ShiftedSets;
+use super::shifted_sets::ShiftedSets;
 use super::sizes::Sizes;
 use crate::budget::Size;
 use crate::fixed::Relabelling;
+use crate::shared_caches::Origin;
 use crate::slice::rounds::quotient::FixedPolynomial;
 use crate::slice::rounds::{Fixed, PreparedTemplate};
 use crate::{Budget, Reservation};
@@ -32,9 +33,9 @@ pub struct LoadedCircuit<F: Scalar> {
 pub struct LoadedTemplate<F: Scalar> {
     pub prepared: Arc<PreparedTemplate<F>>,
     origin: Origin,
-    pub(super) cache: Arc<FixedCache<F>>,
+    cache: Arc<FixedCache<F>>,
     /// For the latest `α`, while some run holds it.
-    pub(super) at_alpha: Mutex<Weak<AtAlpha<F>>>,
+    at_alpha: Mutex<Weak<AtAlpha<F>>>,
     circuit: Arc<LoadedCircuit<F>>,
     _room: Reservation,
 }
@@ -102,8 +103,29 @@ impl<F: Scalar> LoadedSlice<F> {
     /// Fills each of the slice's caches of fixed polynomials that there is room for.
     pub fn fill_caches(&self) {
         for polynomial in FixedPolynomial::all(self.fixed.tables().plain) {
-            self.cache_of(polynomial).fill(self, polynomial);
+            self.fill(self.cache_of(polynomial), polynomial);
         }
+    }
+
+    /// [`FixedCache::fill`], from this slice.
+    pub(super) fn fill(&self, cache: &FixedCache<F>, polynomial: FixedPolynomial) -> Option<Arc<OnCosets<F>>> {
+        cache.fill(&self.fixed, self.budget(), self.sizes(), polynomial)
+    }
+
+    /// What the template's other runs have at `alpha`, or else a new one.
+    pub fn at_alpha(&self, alpha: F) -> Arc<AtAlpha<F>> {
+        let mut latest = self.template.at_alpha.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Some(shared) = latest.upgrade().filter(|shared| shared.alpha == alpha) {
+            return shared;
+        }
+        let new = Arc::new(AtAlpha::new(alpha, self.template.cache.readers.clone()));
+        *latest = Arc::downgrade(&new);
+        new
+    }
+
+    /// [`AtAlpha::lagranges`], within this slice's budget.
+    pub fn lagranges(&self, at_alpha: &AtAlpha<F>) -> Arc<Column<F>> {
+        at_alpha.lagranges(&self.fixed.domain, self.budget(), self.sizes())
     }
 
     /// How many runs have this slice's template.

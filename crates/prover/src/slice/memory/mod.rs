@@ -6,6 +6,7 @@
 //! | Belongs to | Caches | Module |
 //! |---|---|---|
 //! | a key | its shifted copies | [`shifted`] |
+//! | a slice and its key | the sums of its wires' points in those | [`shifted_sets`] |
 //! | a circuit, a template or a slice | fixed polynomials on cosets | [`loaded`], [`fixed_cache`] |
 //! | a template and one `α` | the same on the coset of `α`, and the Lagrange polynomials there | [`at_alpha`] |
 //! | a run | its own polynomials on cosets, and the parts of its quotient | [`super::run`] |
@@ -18,8 +19,9 @@ pub mod at_alpha;
 pub mod cosets;
 mod fixed_cache;
 pub mod loaded;
-pub mod sharing;
-pub mod shifted;
+mod sharing;
+mod shifted;
+mod shifted_sets;
 pub mod sizes;
 pub mod worth;
 

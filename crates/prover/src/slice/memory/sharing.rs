@@ -3,38 +3,12 @@
 //! Rollups that run one circuit differ only in a constant, such as a chain id. That is in `Qk`, which no cache holds. So
 //! a worker that serves several keeps one set of caches, and a batch of any of them finds it warm.
 
-use std::any::Any;
-use std::collections::HashMap;
-use std::sync::{Arc, Mutex, PoisonError, Weak};
-
 use ark_ff::BigInteger;
 use tutti_kernels::Scalar;
 
 use crate::fixed::Tables;
+use crate::shared_caches::Origin;
 use crate::slice::rounds::Fixed;
-
-/// What a cache is made from.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Origin(blake3::Hash);
-
-/// The caches of all the provers with one budget. It keeps none of them alive.
-#[derive(Default)]
-pub struct SharedCaches(Mutex<HashMap<Origin, Weak<dyn Any + Send + Sync>>>);
-
-impl SharedCaches {
-    /// The cache of this origin that some prover has, or else a new one.
-    pub fn get_or_insert_with<T: Any + Send + Sync>(&self, origin: Origin, new: impl FnOnce() -> T) -> Arc<T> {
-        let mut caches = self.0.lock().unwrap_or_else(PoisonError::into_inner);
-        caches.retain(|_, cache| cache.strong_count() > 0);
-        if let Some(cache) = caches.get(&origin).and_then(Weak::upgrade) {
-            return cache.downcast().expect("an origin names the field and the kind of cache");
-        }
-        let cache = Arc::new(new());
-        let weak: Weak<T> = Arc::downgrade(&cache);
-        caches.insert(origin, weak);
-        cache
-    }
-}
 
 impl Origin {
     /// The field, the variable in each cell, and each row's selectors but `Qk`.
@@ -71,6 +45,7 @@ mod tests {
     use tutti_circuit::{Builder, Gate};
 
     use super::*;
+    use crate::shared_caches::SharedCaches;
 
     fn origin(gate: Gate<Fr>, reuses_input: bool) -> Origin {
         let mut builder = Builder::new();

@@ -4,15 +4,16 @@
 //! They take as long to make as a whole slice takes to prove, so no task makes them: the worker does, a part at a time,
 //! while it has nothing else to do. For the same reason they get only memory that a usual batch leaves alone.
 
-use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError, Weak};
+use std::sync::Arc;
 
 use ark_ec::short_weierstrass::Projective;
 use tracing::debug;
-use tutti_kernels::{Bases, Group, Scalar, ShiftedBases, Shifting};
+use tutti_kernels::{Bases, Group, Scalar, Shifting};
 
 use super::loaded::LoadedSlice;
 use super::worth;
 use crate::budget::{Cached, Size};
+use crate::keys::copies::{Copies, ShiftedKey};
 use crate::slice::rounds::basis::OnDomain;
 use crate::slice::rounds::wires::RowSets;
 use crate::slice::rounds::{Slice, wires};
@@ -26,25 +27,6 @@ const COPIES_MIN: usize = 3;
 const COPIES_BEFORE_SUMS: usize = 5;
 /// One for each window of a large MSM.
 const COPIES_MAX: usize = 16;
-
-/// A key's place for its copies.
-pub struct ShiftedKey<G: Group>(Mutex<Option<Cached<Copies<G>>>>);
-
-struct Copies<G: Group> {
-    count: usize,
-    /// `None` while a thread is making a part, and once all are made.
-    unfinished: Mutex<Option<Shifting<G>>>,
-    finished: OnceLock<ShiftedBases<G>>,
-}
-
-/// A slice's place for the sums of its wires' sets of rows, in each copy of its key.
-pub struct ShiftedSets<G: Group>(Mutex<Sets<G>>);
-
-struct Sets<G: Group> {
-    /// The sums are used with no other copies, so a key that is read from disk again gets new sums too.
-    made_from: Weak<Copies<G>>,
-    by_wire: [Option<Cached<ShiftedBases<G>>>; 3],
-}
 
 impl<C: Curve> SliceKey<C> {
     /// The commitment to the polynomial with these values.
@@ -77,18 +59,14 @@ impl<C: Curve> SliceKey<C> {
     /// room. The room is shared with `others` more keys that lack their copies.
     pub(in crate::slice) fn shift(&self, slice: &LoadedSlice<C::Scalar>, others: usize) -> bool {
         let Some(copies) = self.shifted.get_or_begin(slice, others) else { return false };
-        let mut sets = lock(&slice.shifted_sets().0);
-        if !sets.is_made_from(&copies) {
-            *sets = Sets { made_from: Arc::downgrade(&copies), by_wire: Default::default() };
-        }
-        drop(sets);
+        slice.shifted_sets().switch_to(&copies);
         if copies.finished.get().is_some() {
             return (0..3).any(|column| sum_sets(slice, &copies, column, others).is_some());
         }
-        let Some(shifting) = lock(&copies.unfinished).take() else { return false };
+        let Some(shifting) = copies.unfinished().take() else { return false };
         match shifting.advance(&self.bases, self.bases.len().div_ceil(PARTS)) {
             Ok(finished) => _ = copies.finished.set(finished),
-            Err(shifting) => *lock(&copies.unfinished) = Some(shifting),
+            Err(shifting) => *copies.unfinished() = Some(shifting),
         }
         true
     }
@@ -110,8 +88,7 @@ fn sum_sets<F: Scalar>(
     }
     let room = claim(slice, own_bytes)?;
     let sums = room.keep(Arc::new(row_sets.sums(copies.finished.get()?)), worth::SHIFTED_KEY / 2.0);
-    let mut sets = lock(&slice.shifted_sets().0);
-    sets.is_made_from(copies).then(|| sets.by_wire[column] = Some(sums))
+    slice.shifted_sets().insert(copies, column, sums)
 }
 
 fn claim<F: Scalar>(slice: &LoadedSlice<F>, bytes: usize) -> Option<Reservation> {
@@ -119,12 +96,8 @@ fn claim<F: Scalar>(slice: &LoadedSlice<F>, bytes: usize) -> Option<Reservation>
 }
 
 impl<G: Group> ShiftedKey<G> {
-    fn get(&self) -> Option<Arc<Copies<G>>> {
-        lock(&self.0).as_ref()?.get()
-    }
-
     fn get_or_begin<F: Scalar>(&self, slice: &LoadedSlice<F>, others: usize) -> Option<Arc<Copies<G>>> {
-        let mut place = lock(&self.0);
+        let mut place = self.place();
         if let Some(copies) = place.as_ref().and_then(Cached::get) {
             return Some(copies);
         }
@@ -145,7 +118,7 @@ impl<G: Group> ShiftedKey<G> {
         let count = shifting.copies();
         let room = claim(slice, count * rows * Bases::<G>::POINT_BYTES)?;
         debug!(slice = slice.fixed.id, count, "making shifted copies of a key");
-        let copies = Arc::new(Copies { count, unfinished: Mutex::new(Some(shifting)), finished: OnceLock::new() });
+        let copies = Arc::new(Copies::new(shifting));
         *place = Some(room.keep(copies.clone(), worth::SHIFTED_KEY));
         Some(copies)
     }
@@ -154,35 +127,6 @@ impl<G: Group> ShiftedKey<G> {
 impl<F: Scalar> LoadedSlice<F> {
     /// Whether the key that this slice was last precomputed with still has its copies.
     pub fn has_shifted_key(&self) -> bool {
-        lock(&self.shifted_sets().0).made_from.strong_count() > 0
+        self.shifted_sets().has_copies()
     }
-}
-
-impl<G: Group> ShiftedSets<G> {
-    fn get(&self, copies: &Arc<Copies<G>>, column: usize) -> Option<Arc<ShiftedBases<G>>> {
-        let sets = lock(&self.0);
-        sets.by_wire[column].as_ref().filter(|_| sets.is_made_from(copies))?.get()
-    }
-}
-
-impl<G: Group> Sets<G> {
-    fn is_made_from(&self, copies: &Arc<Copies<G>>) -> bool {
-        self.made_from.as_ptr() == Arc::as_ptr(copies)
-    }
-}
-
-impl<G: Group> Default for ShiftedKey<G> {
-    fn default() -> Self {
-        ShiftedKey(Mutex::new(None))
-    }
-}
-
-impl<G: Group> Default for ShiftedSets<G> {
-    fn default() -> Self {
-        ShiftedSets(Mutex::new(Sets { made_from: Weak::new(), by_wire: Default::default() }))
-    }
-}
-
-fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
-    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

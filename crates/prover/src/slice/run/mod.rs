@@ -151,17 +151,17 @@ impl<C: Curve> SliceRun<C> {
         let product = self.product.as_ref().expect("the product was just made");
         let folded =
             kept.unwrap_or_else(|| Arc::new(residue_at_alpha(of, product, challenges.after_product, &at_alpha)));
-        opening::opening(of.slice, product, &folded, (&evaluated, &at_alpha.lagranges(of.loaded)), challenges)
+        opening::opening(of.slice, product, &folded, (&evaluated, &of.loaded.lagranges(&at_alpha)), challenges)
     }
 
     fn evaluate(&mut self, alpha: C::Scalar) -> WithAlpha<C::Scalar> {
         self.at_alpha.take_if(|(at_alpha, _)| at_alpha.alpha != alpha);
         let (loaded, product) = (&self.lease.slice, self.product.as_ref().expect("the product was just made"));
         let evaluate = || {
-            let at_alpha = AtAlpha::shared(loaded, alpha);
-            let lagranges = at_alpha.lagranges(loaded);
-            let evaluated = opening::evaluate(&self.slice, &product.z, &lagranges, at_alpha.values(loaded, &lagranges));
-            (at_alpha, evaluated)
+            let at_alpha = loaded.at_alpha(alpha);
+            let lagranges = loaded.lagranges(&at_alpha);
+            let of_template = at_alpha.values(self.slice.tables(), &lagranges);
+            (at_alpha, opening::evaluate(&self.slice, &product.z, &lagranges, of_template))
         };
         self.at_alpha.get_or_insert_with(evaluate).clone()
     }
