@@ -91,3 +91,53 @@ Their points are added, and the sums take one small MSM without copies. So a pai
 | The three wires of a partial round as one correlation, by Toom's method | 1.9% | The prover would have to find the pattern, and keep other sums |
 | Sizes that end where a plain slice does | 0.4% | |
 | A challenge of 126 bits | 2% | It changes the signatures, which wallets now make |
+
+## A second pass
+
+*2027-01-10.* **Five small changes make a full batch 1.01 to 1.03 times cheaper, with the same replies. The larger gain is outside the prover: on a busy fleet most MSMs have no shifted copies.**
+
+The machine was an Emerald Rapids guest of 32 cores with a load of 100 to 290. A hash slice and a plain one of 2^18 rows were proven five times each, as `batch_cost` does. Old and new shared one core at the same time.
+The late slices are counted as hash slices.
+
+| CPU-seconds for 49,152 payments | `b62683e7` | After | Times less |
+|---|---|---|---|
+| With all copies | 3,427, 3,579, 3,483 | 3,387, 3,489, 3,401 | 1.012, 1.026, 1.024 |
+| With none | 3,990, 4,212 | 3,959, 4,141 | 1.008, 1.017 |
+
+`random` at 2^18 rows ran in the same way, as the example `share`, by wall time. On BLS12-381 it took 0.993, 0.991 and 0.996 of its old time, and on BN254 1.001 and 1.006.
+
+Those runs cannot tell the changes apart. So most figures below are from a profile of each task, against a loop in it that did not change.
+
+| Change | By itself | Of a batch |
+|---|---|---|
+| A wire's scalars, and its repeated ones, are no longer padded to a whole column and then scanned for their end | Gathering and searching wire A fell from 0.13 of its adder's time to 0.05 | about 0.7% |
+| The opening takes `F(α)` from round 4's values, so it has one pass and not three. Weights go into the labels' short table | Its formulas fell from 0.096 of its adder's time to about 0.05 | about 0.4% |
+| `K` is worked out in `M`'s pass, the three residues share their last two passes, and `f` has one sequence and not three | `QuotientLow` fell from a mean of 171 ms to 150, with the next row's change | about 0.5% |
+| A transform's twist is two spread factors: 128 IFMA and not 160 | The twist fell from 0.32 of the butterflies' time to 0.28 | about 0.3% |
+| A batch's inversion has nine products in lanes and not ten | not resolved | 0.1%, counted |
+
+The price is that a worker which takes a slice over for its opening alone must work out that slice's values too. They take about as long as the two passes that went, if it has another slice of that template.
+
+### Most MSMs of a busy fleet have no copies
+Scalars are split only without copies, and recoded whole with them, so a profile shows how many MSMs are of each kind. These are two of 24 workers of eight Zen 4 threads, before the changes above.
+
+| Share of the samples, split and whole | Calm | With a zone gone |
+|---|---|---|
+| One worker | 0.17% and 0.15% | 0.32% and 0.08% |
+| Another | 0.16% and 0.30% | 0.45% and 0.22% |
+
+So roughly 35 to 55% had no copies while calm, and 65 to 80% with a zone gone, where the lost zone explains a third. Those are few samples. **A slice without copies costs about 1.17 times as much,** by the first table.
+The workers' logs show that their slices changed from batch to batch, and that they had no idle time in which to make copies. A key's copies take as long as 14 MSMs, and save about 1.7 in each batch.
+We did not find which of levelling, stealing and new homes moved the most. None of those knew that a slice is cheaper at home. By count, keeping the homes would save 5 to 7% with a zone gone.
+
+### Counted in this pass, and not built
+On those workers the adder's profile was flat, with no stall: an IFMA cost about 2.4 times as much as any other instruction.
+
+| Idea | Of a batch | Why not |
+|---|---|---|
+| Fourteen windows, in a radix of 5·2^16 | 2.5%, less its recoding, and only with copies | Digits would need a division on every backend, and the buckets 16 MB. With windows of 18 and 19 bits the folding takes the whole gain |
+| One ladder for the slope's two products | 0.6% on Zen 4, by those weights | It loses on Intel, where every vector operation costs the same |
+| One cheap copy for a stand-in, shifted by 16 bits | 4% of its MSMs | It takes three batches to pay for itself |
+| A stand-in's sums of a wire in one MSM, and not in two | 1% of its slice | They need two columns in one piece, which the pool lacks |
+| `K` on all three cosets | 0.5% | Six more cached columns, and five more NTTs where memory is short |
+| A faster inversion | at most 1% | `ruint` already applies Lehmer's matrices limb by limb, and waits on its divisions |

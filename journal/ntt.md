@@ -35,7 +35,7 @@ cache, one to a lane, so that all lanes share each twiddle and a product costs 6
 - **Natural order is free.** We had planned an unordered form for coefficients, to skip the bit reversal. But the
   reversal happens inside the tile, and the transposition rides on the first pass's stores.
 - **Tables are 232 KiB**, for both directions and every coset. The inverse is the forward transform read backwards.
-  The twists between the passes are a running product, which costs 60 IFMA more than a table of them would.
+  The twists between the passes come from [two spread factors](cheaper-rollup.md#a-second-pass). The figures below are of a running product.
 - **A coset** is one more product in the first pass's loads or the last pass's stores. Forwards it hides behind the
   wait for memory. Backwards it costs 10%.
 - **It is out of place**, which is what the prover wants: it nearly always keeps the input.
@@ -87,7 +87,6 @@ It runs the same two passes on arkworks' products. Arkworks' sums branch on each
 
 ### Left to gain (estimates)
 
-- About 3%: twist with two small tables of spread constants instead of a running product.
 - About 9% of a pair: an interpolation's last pass and the next evaluation's first take the same strips, and could share a tile.
 
 ## Pointwise formulas

@@ -210,7 +210,7 @@ The butterflies and the formulas take about 0.15 ns for each IFMA, which is near
 
 | Idea | Of a slice | Remarks |
 |---|---|---|
-| Twist by two small tables, not a running product | 0.5% | 134 IFMA for each element, against 160 |
+| Twist by two small tables, not a running product | 0.5% | [Built later](cheaper-rollup.md#a-second-pass) |
 | Fold a coset's shift into the twiddles | none | It loses the butterflies whose twiddle is one, which save as much. |
 | The quotient on the domain itself, by the derivative of `N`, in place of one coset | none | It saves two NTTs, and the product rule costs 2.4. It holds only for the whole of `N`, so it cannot serve `H_3` and `H_4`. |
 | Work out `Qm·A·B` and the linear terms before the seal | none, but 2% of what follows the seal | It needs memory that a small fleet lacks. |
