@@ -128,7 +128,8 @@ Scalars are split only without copies, and recoded whole with them, so a profile
 
 So roughly 35 to 55% had no copies while calm, and 65 to 80% with a zone gone, where the lost zone explains a third. Those are few samples. **A slice without copies costs about 1.17 times as much,** by the first table.
 The workers' logs show that their slices changed from batch to batch, and that they had no idle time in which to make copies. A key's copies take as long as 14 MSMs, and save about 1.7 in each batch.
-We did not find which of levelling, stealing and new homes moved the most. None of those knew that a slice is cheaper at home. By count, keeping the homes would save 5 to 7% with a zone gone.
+From one calm batch to the next, 25 to 35% of the 369 slices began on another worker, though the leader had moved at most 20 before their witness. So we think that the homes themselves were dealt again.
+With a zone gone, 34% ran where they had last begun in calm, and 67% could have. Neither the choice of homes nor levelling knew that a slice is cheaper where its copies are. By count, keeping the homes would save 5 to 7% with a zone gone.
 
 ### Counted in this pass, and not built
 On those workers the adder's profile was flat, with no stall: an IFMA cost about 2.4 times as much as any other instruction.
