@@ -61,13 +61,15 @@ async fn a_restored_ledger_keeps_its_proofs_and_uses_no_id_twice_and_a_late_back
     cluster.lose_every_copy().await;
 
     fails_saying(&mut cluster.stopped_ledger("restore --from backup --last-id 0 --yes"), "--last-id default=1");
+    fails_saying(&mut cluster.stopped_ledger("restore --from backup"), "add --last-id");
     fails_saying(&mut cluster.stopped_ledger("restore --from missing --last-id 2 --yes"), "missing");
     let mut restore = cluster.stopped_ledger("restore --from backup --last-id 2");
     fails_saying(&mut restore, "nothing was changed");
     assert!(!cluster.archive().join("chain").exists() && !cluster.data_dir("coordinator-0").join("chain").exists());
     let mut asking = restore.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     asking.stdin.take().unwrap().write_all(b"yes\n").unwrap();
-    assert!(String::from_utf8(asking.wait_with_output().unwrap().stdout).unwrap().contains("The next id is 3."));
+    let said = String::from_utf8(asking.wait_with_output().unwrap().stdout).unwrap();
+    assert!(said.contains("The next id is 3.") && said.contains("--rewind"), "{said}");
 
     cluster.restart_all("coordinator");
     assert_eq!(cluster.proof(1).await.state, first.state);

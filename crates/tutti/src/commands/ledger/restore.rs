@@ -80,6 +80,11 @@ impl Options {
                 "give --last-id, with the last id that any client was given. Lost disks need no restore: their \
                  coordinators and members refill themselves. If only the archive is lost, run `tutti ledger init --new-archive`"
             );
+            ensure!(
+                site.has_ledger().await?,
+                "the archive holds no ledger. If it is not mounted, mount it. Otherwise add --last-id, with the last id that \
+                 any client was given"
+            );
             let added = admin::add_abandoned(&lost.copies(&site).await?, backups).await?;
             println!("The archive has {added} abandoned entries. The leader brings back each lost proof among them.");
             return Ok(());
@@ -94,6 +99,7 @@ impl Options {
         let view = plan.carry_out().await?;
         println!("Restored.");
         report::print_next_ids(&view.state().last_ids());
+        println!("If a queue has lost ids, and its circuit carries a state, submit its next batch with --rewind.");
         Ok(())
     }
 }
