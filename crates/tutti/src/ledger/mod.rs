@@ -25,6 +25,8 @@ use self::patient::Patient;
 /// The file in a coordinator's folder that it keeps locked while it runs.
 const LOCK: &str = "lock";
 const MEMBERS_START_TIME_MAX: Duration = Duration::from_secs(120);
+/// Members that were started a moment ago have a leader by then, so a longer wait is explained.
+const MEMBERS_SILENT_WAIT_MAX: Duration = Duration::from_secs(5);
 const MEMBERS_POLL_PERIOD: Duration = Duration::from_millis(50);
 
 /// The flags that name a ledger's copies.
@@ -86,12 +88,22 @@ impl Site {
     /// Gives members that have just been started the time to choose a leader.
     pub async fn await_members(&self) -> Result<()> {
         let (Some(members), began) = (self.member_client()?, Instant::now()) else { return Ok(()) };
+        let mut is_explained = false;
         loop {
             let status = members.status().await;
             if status.works() {
                 return Ok(());
             }
             ensure!(began.elapsed() < MEMBERS_START_TIME_MAX, "the members do not work; start all of them\n{status}");
+            if !is_explained && began.elapsed() > MEMBERS_SILENT_WAIT_MAX {
+                is_explained = true;
+                eprintln!(
+                    "Waiting up to {} s for the members at {}. If the archive is a folder or a bucket, take `members` out of \
+                     the settings.",
+                    MEMBERS_START_TIME_MAX.as_secs(),
+                    self.members.join(", ")
+                );
+            }
             tokio::time::sleep(MEMBERS_POLL_PERIOD).await;
         }
     }

@@ -1,5 +1,9 @@
 //! `tutti ledger repair` and `mirrors`, and what earlier versions' flags and commands now get.
 
+use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
+use std::process::Stdio;
+
 use rustix::process::Signal;
 
 use crate::load::Load;
@@ -91,4 +95,20 @@ fn each_removed_flag_is_refused_with_advice_from_any_source() {
     fails_saying(&mut tutti(dir.path(), "ledger restore --archive archive"), "refill themselves");
     fails_saying(&mut tutti(dir.path(), &member.replace(":1,", ":1/2/3,")), "only one port");
     assert!(!dir.path().join("archive").exists());
+}
+
+/// An upgrade to a folder stops the members, and it is easy to leave them in the settings.
+#[test]
+fn init_says_which_members_it_waits_for() {
+    let dir = tempfile::tempdir().unwrap();
+    succeeds(&mut tutti(dir.path(), &format!("setup {TINY} --insecure-test-keys")));
+    let silent = [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let members = silent.each_ref().map(|port| port.local_addr().unwrap().to_string());
+    let settings = format!("archive = 'archive'\ncredentials = 'credentials'\n[ledger]\nmembers = {members:?}");
+    std::fs::write(dir.path().join("tutti.toml"), settings).unwrap();
+
+    let mut init =
+        Running(tutti(dir.path(), "ledger init --config tutti.toml").stderr(Stdio::piped()).spawn().unwrap());
+    let mut said = BufReader::new(init.0.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(said.any(|line| line.contains(&members[2]) && line.contains("take `members` out")));
 }
