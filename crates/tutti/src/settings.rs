@@ -158,7 +158,7 @@ impl<'a> Call<'a> {
         let spelt_out = |arg: &Arg| {
             let flag = arg.get_long().filter(|flag| !ignored.contains(*flag))?;
             let Source::File(depth) = self.source(arg)? else { return None };
-            let value = self.value_in_file(depth, flag)?;
+            let value = items(arg, &[self.value_in_file(depth, flag)?]).remove(0);
             match arg.get_action().takes_values() {
                 true => Some(format!("--{flag}={value}")),
                 false => (value == "true").then(|| format!("--{flag}")),
@@ -289,12 +289,19 @@ fn has_flag(command: &Command, flag: &str) -> bool {
 fn with_default(command: Command, flag: &str, values: &[String]) -> Command {
     let set = |arg: Arg| {
         if arg.get_long() == Some(flag) {
-            arg.required(false).default_values(values.to_vec()).hide_default_value(true)
+            let values = items(&arg, values);
+            arg.required(false).default_values(values).hide_default_value(true)
         } else {
             arg
         }
     };
     command.mut_args(set).mut_subcommands(|subcommand| with_default(subcommand, flag, values))
+}
+
+/// A list may be one string, such as `"a, b"`. Clap would split that too, but keep the spaces.
+fn items(arg: &Arg, values: &[String]) -> Vec<String> {
+    let Some(delimiter) = arg.get_value_delimiter() else { return values.to_vec() };
+    values.iter().flat_map(|value| value.split(delimiter)).map(|item| item.trim().into()).collect()
 }
 
 fn words(value: &Value) -> Result<Vec<String>> {
@@ -315,7 +322,7 @@ mod tests {
     fn parse(file: &str, line: &str) -> Result<ArgMatches> {
         let worker = Command::new("worker")
             .arg(Arg::new("name").long("name").required(true))
-            .arg(Arg::new("peers").long("peers").action(ArgAction::Append))
+            .arg(Arg::new("peers").long("peers").action(ArgAction::Append).value_delimiter(','))
             .arg(Arg::new("quiet").long("quiet").action(ArgAction::SetTrue));
         let command = with_file(Command::new("tutti").subcommand(worker), &file.parse()?, &BTreeSet::new())?;
         Ok(command.try_get_matches_from(line.split(' '))?.remove_subcommand().unwrap().1)
@@ -352,6 +359,13 @@ mod tests {
         let matches = parse("name = 7\npeers = ['a', 'b']\nquiet = true", "tutti worker").unwrap();
         assert_eq!(matches.get_many::<String>("peers").unwrap().collect::<Vec<_>>(), ["a", "b"]);
         assert!(matches.get_flag("quiet"));
+    }
+
+    #[test]
+    fn a_list_in_one_string_may_have_spaces_after_its_commas() {
+        let matches = parse("name = 'x, y'\npeers = 'a, b'", "tutti worker").unwrap();
+        assert_eq!(matches.get_many::<String>("peers").unwrap().collect::<Vec<_>>(), ["a", "b"]);
+        assert_eq!(matches.get_one::<String>("name").unwrap(), "x, y");
     }
 
     #[test]
