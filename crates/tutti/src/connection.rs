@@ -30,7 +30,7 @@ pub struct Connection {
 #[derive(Clone, Debug, clap::Args)]
 pub struct Api {
     /// Or the coordinators' URLs, separated by commas
-    #[arg(long, value_delimiter = ',')]
+    #[arg(long, value_delimiter = ',', value_parser = parse_url)]
     pub url: Vec<Url>,
     /// The API's token, to go with --url. Other users can see a flag, so prefer --token-file or TUTTI_TOKEN
     #[arg(long)]
@@ -84,6 +84,25 @@ impl Api {
             (Some(token), _) => Ok(token.clone()),
             (None, Some(file)) => files::read_text(file),
             (None, None) => bail!("--url needs the API's token: give --token-file, or set TUTTI_TOKEN"),
+        }
+    }
+}
+
+/// A bare `HOST:PORT` is a valid URL too, whose scheme is `HOST`.
+fn parse_url(text: &str) -> Result<Url, String> {
+    let url = Url::parse(text).ok().filter(|url| matches!(url.scheme(), "http" | "https"));
+    url.ok_or_else(|| "write it as https://HOST:PORT, or with http:// if the API has no TLS".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_url_without_its_scheme_is_refused_with_the_right_form() {
+        assert!(["http://a:7700", "https://10.0.0.1:7700/", "https://[::1]"].iter().all(|url| parse_url(url).is_ok()));
+        for url in ["coordinator-0:7700", "10.0.0.1:7700", "coordinator-0"] {
+            assert!(parse_url(url).unwrap_err().contains("https://HOST:PORT"), "{url}");
         }
     }
 }

@@ -31,6 +31,7 @@ impl Receipt {
     }
 
     fn parse(text: &str) -> Result<Self> {
+        ensure!(!text.is_empty(), "not a receipt: the file is empty, as after a `tutti submit` that failed");
         let chars = text.chars().count() - text.matches("\r\n").count();
         ensure!(chars <= FILE_CHARS_MAX, "the file has more than {FILE_CHARS_MAX} characters");
         ensure!(text.matches(['[', '{']).count() <= BRACKETS_MAX, "the file is too deeply nested for a receipt");
@@ -117,6 +118,11 @@ mod tests {
         }
         assert!(Receipt::parse(r#"[1, [], "0x"]"#).is_err());
         assert!(["ab", "0xAB", "0Xab", "0xa"].iter().all(|text| from_hex(text).is_err()));
+    }
+
+    #[test]
+    fn an_empty_file_is_called_empty() {
+        assert!(Receipt::parse("").unwrap_err().to_string().contains("is empty"));
     }
 
     #[test]
