@@ -78,11 +78,11 @@ pub enum Fault {
 
 impl Scenario {
     pub fn read(path: &Path) -> Result<Self> {
-        Self::parse(&files::read(path)?).with_context(|| format!("{} is no scenario", path.display()))
+        Self::parse(&files::read_text(path)?).with_context(|| format!("{} is no scenario", path.display()))
     }
 
-    fn parse(text: &[u8]) -> Result<Self> {
-        let scenario: Scenario = toml::from_slice(text)?;
+    fn parse(text: &str) -> Result<Self> {
+        let scenario: Scenario = toml::from_str(text)?;
         ensure!(!scenario.rollups.is_empty(), "it has no rollups");
         ensure!(scenario.demand.is_sorted_by(|a, b| a.0 < b.0), "the seconds of its demand must rise");
         // A new cluster has this queue from its start, with the first keys.
@@ -139,9 +139,17 @@ mod tests {
     fn demand_runs_straight_between_its_points_and_level_beyond_them() {
         let text = "duration = 9\nworkers = 1\nfull = { start = 50, end = 60 }\ndemand = [[10, 80], [20, 40]]\n\
                     rollups = [{ queues = ['a'], payments = 1, cadence = 1, deadline = 1 }]";
-        let scenario = Scenario::parse(text.as_bytes()).unwrap();
+        let scenario = Scenario::parse(text).unwrap();
         let percents = [0, 10, 15, 20, 40, 50].map(|second| scenario.percent_at(second).unwrap());
         assert_eq!(percents, [80.0, 80.0, 60.0, 40.0, 40.0, 100.0]);
+    }
+
+    #[test]
+    fn a_scenario_may_be_in_utf_16_as_the_settings_may() {
+        let text = "\u{feff}duration = 9\nworkers = 1\nrollups = [{ queues = ['a'], payments = 1, cadence = 1, deadline = 1 }]";
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, Vec::from_iter(text.encode_utf16().flat_map(u16::to_le_bytes))).unwrap();
+        assert_eq!(Scenario::read(file.path()).unwrap().duration, 9);
     }
 
     #[test]
@@ -157,7 +165,7 @@ mod tests {
             ("[\"default\"]", "[]", "needs a queue"),
         ] {
             let text = std::fs::read_to_string(&path).unwrap().replace(right, wrong);
-            let error = Scenario::parse(text.as_bytes()).unwrap_err().to_string();
+            let error = Scenario::parse(&text).unwrap_err().to_string();
             assert!(error.contains(words), "{error}");
         }
     }
