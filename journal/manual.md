@@ -30,3 +30,46 @@ A stranger had to read 19,000 words to reach a production cluster.
 | The changelog's list of fixes between unreleased builds | Deleted, since [the bugs' pages](bugs) have them |
 
 So about 18,000 of the words were moved and not saved. The link checker's first run found two links that had been dead since the ledger changed.
+
+## A first reader's trial
+
+A model that had not seen the project made this trial, and no person has. It read only the README, the pages that those lead to, and the program's help and messages.
+It ran three coordinators, three members and four workers, each machine in a network namespace of one host, with real keys for `rollup` at 64 payments. It used neither the package nor systemd.
+
+**The trial reached a verified proof, lost every disk, restored from the backup, and proved again.** It also recovered from the loss of all mirrors, and then of all members.
+
+| Read | Words |
+|---|---|
+| The README, `first-cluster.md`, `production.md`, `ledger.md`, `rollup-operations.md`, and one section on circuits | 4,100, against the aim of 5,000 |
+| The `--help` of seven commands | 2,900, which makes 7,000 in all. Those of `ledger` and `worker` stood in for a missing sentence, and the others were read by choice |
+
+| Stumble | Cure |
+|---|---|
+| The setup's command fails with `--circuit rollup`, since the page demands a chain id | The page says which circuit takes one |
+| No page said what the four services run | One sentence does |
+| `restore --from BACKUP` with no `--last-id` answered "run `tutti ledger restore`" | The error names the flag |
+| The first batch after the restore used up an id and failed. `--rewind` was the fourth point of a later list, and the example left it out | The example, the step and the restore's last line have the flag |
+| The page said to send every lost batch again, though the client held a valid receipt for one | The page says where to go on from |
+| `verify` said of an empty file that it "gives a field twice" | The error says that the file is empty |
+| `submit --wait` prints more than the page's three fields | The page says so |
+| Step 8's variables overrode the operator's token, so `tutti status` withheld the cause, and advised `tutti status` | The page warns of that |
+
+Two remain. During a sound restore, each coordinator logs an error about an unfinished one, for a second. `up` names `verifying-key.hex` where the page has `verifying-keys.txt`, and both work.
+
+### The upgrade
+
+The model then upgraded two such clusters of `7d0ced82`, with its members on etcd: one with a folder for the archive, and one with no archive. Each had two proofs and a waiting batch.
+Both kept their proofs and idempotency keys, and proved the waiting batch and the next.
+
+With `members` left in the settings, `init` waited in silence for members that had been stopped for good. It now says so after 5 s. The page names each setting to take out, the user to import as, and the old members' `tls` folder, which holds a key.
+
+### Files as people type them
+
+A script wrote 115 variants of a `tutti.toml`, a scenario, a genesis, payments and operations, with other line ends, encodings and spellings of numbers. None was misread, and each of the 31 refusals named a place or a cause.
+For the scenario, only its parsing was checked. Further mistakes, which the model typed, found three faults:
+
+| Typed | Got | Now |
+|---|---|---|
+| `coordinators = "a:7701, b:7701, c:7701"` | Names that begin with a space, which did not resolve | Each item of a list in the settings is trimmed |
+| A `url` with no scheme | "builder error … URL scheme is not allowed" | The error shows the form |
+| A scenario in UTF-16 | A refusal, though the settings may be in it | Both have one reader |
