@@ -2,6 +2,7 @@
 //!
 //! A pair such as `(4, 120)` is a step's cores, and roughly its seconds. The table at the end of a run shows both.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
@@ -47,6 +48,11 @@ const ANY_OTHER_PROGRAM: (Kind, (usize, u32)) = (Timed, (2, 10));
 /// Timed tests mostly wait.
 const TIMED_TESTS_PER_CORE: usize = 4;
 
+/// Each circuit of tests/js/real-circuits.js that a test uses, with the seconds that one thread takes to compile it. A test
+/// would do that itself, but only once its program is built, and at a test's low priority.
+const PUBLISHED_CIRCUITS: [(&str, u32); 3] = [("email-small", 60), ("maci-small", 50), ("rollup-small", 30)];
+const USES_PUBLISHED_CIRCUITS: &str = "circom/circom";
+
 const END_TO_END: &str = "tutti/end_to_end";
 /// The end-to-end tests run a cluster for each core. They are dealt into parts, so that they need not wait for a whole machine.
 const END_TO_END_PARTS: usize = 5;
@@ -84,6 +90,11 @@ const FAULT_RUNS: &[(&str, (usize, u32), &str)] = &[
         (2, 100),
         "run.py --short --trials 0 --faults cut-leader-to-two-members-refused cut-leader-to-members-dropped \
          disk-member-fills ledger-machine-old-disk",
+    ),
+    (
+        "faults, with queues",
+        (3, 90),
+        "run.py --short --trials 0 --queues --faults queue-leader-bad-point queue-near-miss",
     ),
     ("lost disks, with a folder", (4, 170), "disks.py --shapes lone folder --jobs 4"),
     ("lost disks, with members", (3, 170), "disks.py --shapes members --jobs 2"),
@@ -124,6 +135,11 @@ pub fn jobs<'a>(sh: &Shell, programs: &'a Programs, checked: &'a Programs) -> Ve
     {
         match program.name.as_str() {
             END_TO_END => jobs.extend(end_to_end(programs, program)),
+            USES_PUBLISHED_CIRCUITS => {
+                let circuits = PUBLISHED_CIRCUITS.map(published_circuit);
+                jobs.push(test(programs, program, in_memory).after(circuits.iter().map(|job| &job.step.name)));
+                jobs.extend(circuits);
+            }
             _ => jobs.push(test(programs, program, in_memory)),
         }
     }
@@ -142,6 +158,17 @@ fn test<'a>(programs: &'a Programs, program: &'a Program, in_memory: bool) -> Jo
         run_quietly(sh, programs.command(sh, program))
     });
     job.after(&program.needs).after((!needs::of_package(&program.package).is_empty()).then_some(TOOLS))
+}
+
+/// It takes the lock that the tests take, since an end-to-end test may want the circuit meanwhile.
+fn published_circuit((name, seconds): (&'static str, u32)) -> Job<'static> {
+    let compile = move |Turn { sh, .. }: &Turn| {
+        let folder = sh.create_dir(dist::target_dir(sh).join("circuits"))?;
+        let lock = File::create(folder.join(format!("{name}.lock")))?;
+        lock.lock()?;
+        run_quietly(sh, cmd!(sh, "node tests/js/real-circuits.js {name} {folder}"))
+    };
+    Job::new(&format!("compile the circuit {name}"), Build, (1, seconds), compile).after([TOOLS])
 }
 
 fn end_to_end<'a>(programs: &'a Programs, program: &'a Program) -> Vec<Job<'a>> {
