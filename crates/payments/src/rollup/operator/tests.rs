@@ -16,6 +16,8 @@ use crate::{FEE_BITS, PackError, Packing};
 /// Operations name only so many accounts, so that they often meet in a leaf.
 const NAMED: u32 = 8;
 const CASES: u64 = 300;
+/// In one thread, the cases would take twice as long as any other test of the crate.
+const THREADS: u64 = 6;
 
 /// Some accounts have no key, or one that is no point. Some have their last nonce, and one may have nearly the whole total.
 fn start(rng: &mut ChaCha8Rng) -> State<RollupRules> {
@@ -74,10 +76,23 @@ fn for_the_forger(state: &State<RollupRules>, accounts: u32) -> Accounts {
 /// may stop what the gates take, and a rebuild takes even those.
 #[test]
 fn the_packer_and_the_gates_take_the_same_operations_and_a_rebuild_takes_them_all() {
+    let verdicts: BTreeSet<_> = std::thread::scope(|scope| {
+        let threads = Vec::from_iter(
+            (0..THREADS).map(|first| scope.spawn(move || compare((first..CASES).step_by(THREADS as usize)))),
+        );
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    let expected = "Payment Withdrawal Exit Deposit SignUp NoOwner TotalTooLarge RequestForAnother Amount Fee FeeOnRequest \
+                    NoKey Nonce NoncesUsedUp Overdraft PartialExit HasKey KeyOfZero Balance Unsigned";
+    assert_eq!(Vec::from_iter(expected.split(' ').filter(|&name| !verdicts.contains(name))), [""; 0], "{verdicts:?}");
+}
+
+/// Returns the names of the packer's verdicts.
+fn compare(seeds: impl Iterator<Item = u64>) -> BTreeSet<String> {
     let target = Target::new(0);
     let (circuit, packing) = (&target.circuit, target.circuit.packing());
     let mut verdicts = BTreeSet::new();
-    for seed in 0..CASES {
+    for seed in seeds {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
         let first = start(rng);
         let (mut state, mut operations, mut drafts) = (first.clone(), Vec::new(), Vec::new());
@@ -126,7 +141,5 @@ fn the_packer_and_the_gates_take_the_same_operations_and_a_rebuild_takes_them_al
             assert!(verdict.is_err() || rebuilt == state, "{case}");
         }
     }
-    let expected = "Payment Withdrawal Exit Deposit SignUp NoOwner TotalTooLarge RequestForAnother Amount Fee FeeOnRequest \
-                    NoKey Nonce NoncesUsedUp Overdraft PartialExit HasKey KeyOfZero Balance Unsigned";
-    assert_eq!(Vec::from_iter(expected.split(' ').filter(|&name| !verdicts.contains(name))), [""; 0], "{verdicts:?}");
+    verdicts
 }
