@@ -1,5 +1,8 @@
 //! Circuits made of circomlib's templates, as they are and as steps, on each curve for which they are valid.
 
+use std::path::Path;
+use std::thread;
+
 use ark_ff::PrimeField;
 use serde::Deserialize;
 use serde_json::Value;
@@ -15,31 +18,38 @@ type Bls12_381 = ark_bls12_381::Fr;
 
 #[test]
 fn poseidon() {
-    assert_eq!(run::<Bn254>("poseidon", "bn128", "--O1", 11), 165);
-    assert_eq!(run::<Bn254>("poseidon", "bn128", "--O2", 6), 165);
+    assert_eq!(run::<Bn254, _>("poseidon", "bn128", "--O1", [11]), [165]);
+    assert_eq!(run::<Bn254, _>("poseidon", "bn128", "--O2", [6]), [165]);
 }
 
 #[test]
 fn fifth_powers_on_bls12_381() {
-    assert_eq!(run::<Bls12_381>("quintic", "bls12381", "--O1", 11), 165);
+    assert_eq!(run::<Bls12_381, _>("quintic", "bls12381", "--O1", [11]), [165]);
 }
 
 #[test]
 fn gadgets_that_are_made_for_bn254_are_refused_on_bls12_381() {
-    let dir = tempfile::tempdir().unwrap();
-    for (name, gadgets) in [
+    let cases = [
         ("poseidon", "Poseidon"),
         ("old_poseidon", "Poseidon"),
         ("smt", "Poseidon"),
         ("eddsa", "Baby Jubjub (EdDSA, Pedersen) and Poseidon"),
         ("bn254_gadgets", "Baby Jubjub (EdDSA, Pedersen) and MiMC and Poseidon"),
-    ] {
+    ];
+    side_by_side(cases, |(name, gadgets)| {
+        let dir = tempfile::tempdir().unwrap();
         for optimisation in ["--O1", "--O2"] {
             let r1cs = compiler::compile(name, "bls12381", optimisation, dir.path());
             assert_says(setup::<Bls12_381>(&r1cs, None, 12), &format!("circomlib's {gadgets}, which"));
             assert_says(setup::<Bls12_381>(&r1cs, None, 12), "`--prime bn128`");
         }
-    }
+    });
+}
+
+/// The compiler has one thread, and takes seconds for each case.
+fn side_by_side<T: Send>(cases: impl IntoIterator<Item = T>, check: impl Fn(T) + Sync) {
+    let check = &check;
+    thread::scope(|scope| cases.into_iter().for_each(|case| _ = scope.spawn(move || check(case))));
 }
 
 /// Lowers, on BLS12-381, a circuit with this body, the inputs `a` and `b`, and the output `out`.
@@ -59,8 +69,7 @@ fn lower_on_bls12_381(library: &str, body: &str, optimisation: &str) -> Result<(
 
 #[test]
 fn a_gadget_is_known_whatever_constants_the_compiler_has_folded_into_it() {
-    let mut missed = Vec::new();
-    for (library, body, gadget) in [
+    let cases = [
         ("mimc", "out <== MiMC7(91)(a, 1);", "MiMC"),
         ("mimc", "out <== MiMC7(2)(a, b);", "MiMC"),
         ("mimc", "out <== MiMC7(2)(a, 3 ** 99);", "MiMC"),
@@ -78,14 +87,14 @@ fn a_gadget_is_known_whatever_constants_the_compiler_has_folded_into_it() {
         ("montgomery", "signal sum[2] <== MontgomeryDouble()([a + 3 ** 99, b]); out <== sum[1];", "Baby Jubjub"),
         ("bitify", "signal x <== a * a - 99; signal y <== a * (b + 5); out <== a * (x + y + 7);", "no gadget"),
         ("bitify", "out <== a * b * 168698;", "no gadget"),
-    ] {
+    ];
+    side_by_side(cases, |(library, body, gadget)| {
         for optimisation in ["--O1", "--O2"] {
             let found =
                 lower_on_bls12_381(library, body, optimisation).err().map_or("no gadget".into(), |it| it.to_string());
-            missed.extend((!found.contains(gadget)).then_some((body, optimisation)));
+            assert!(found.contains(gadget), "`{body}` with {optimisation}: {found}");
         }
-    }
-    assert!(missed.is_empty(), "{missed:?}");
+    });
 }
 
 #[test]
@@ -97,20 +106,22 @@ fn a_montgomery_sum_with_a_fixed_point_is_refused_on_bls12_381() {
 
 #[test]
 fn eddsa() {
-    assert_eq!(run::<Bn254>("eddsa", "bn128", "--O1", 16), 10_120);
-    assert_eq!(run::<Bn254>("eddsa", "bn128", "--O1", 12), 10_120);
+    assert_eq!(run::<Bn254, _>("eddsa", "bn128", "--O1", [16, 12]), [10_120; 2]);
 }
 
 #[test]
 fn sha256() {
-    assert_eq!(run::<Bn254>("sha256", "bn128", "--O1", 18), 73_684);
-    assert_eq!(run::<Bls12_381>("sha256", "bls12381", "--O1", 15), 73_684);
+    assert_eq!(run::<Bn254, _>("sha256", "bn128", "--O1", [18]), [73_684]);
+}
+
+#[test]
+fn sha256_on_bls12_381() {
+    assert_eq!(run::<Bls12_381, _>("sha256", "bls12381", "--O1", [15]), [73_684]);
 }
 
 #[test]
 fn sparse_merkle_tree() {
-    assert_eq!(run::<Bn254>("smt", "bn128", "--O1", 14), 6_093);
-    assert_eq!(run::<Bn254>("smt", "bn128", "--O1", 10), 6_093);
+    assert_eq!(run::<Bn254, _>("smt", "bn128", "--O1", [14, 10]), [6_093; 2]);
 }
 
 #[derive(Deserialize)]
@@ -119,14 +130,20 @@ struct Reference {
     witnesses: Vec<Vec<String>>,
 }
 
-/// Checks a part-filled batch of steps, and then the first step alone as an ordinary circuit. In some cases a slice
-/// holds many steps, and in others a step spans many slices. Returns the rows of a step.
-fn run<F: PrimeField>(name: &str, prime: &str, optimisation: &str, rows_log2: u32) -> u64 {
+/// Compiles a circuit, and [checks it](check_in_slices) in slices of each size.
+fn run<F: PrimeField, const N: usize>(name: &str, prime: &str, optimisation: &str, rows_log2: [u32; N]) -> [u64; N] {
     let dir = tempfile::tempdir().unwrap();
     let r1cs = compiler::compile(name, prime, optimisation, dir.path());
-    let files = Files::find(&r1cs);
-    let reference = compiler::node(&["tests/js/circom-reference.js", name, prime, files.wasm.to_str().unwrap()]);
-    let Reference { inputs, witnesses } = serde_json::from_slice(&reference).unwrap();
+    let wasm = Files::find(&r1cs).wasm;
+    let reference = compiler::node(&["tests/js/circom-reference.js", name, prime, wasm.to_str().unwrap()]);
+    let reference = serde_json::from_slice(&reference).unwrap();
+    rows_log2.map(|rows_log2| check_in_slices::<F>(&r1cs, &reference, optimisation, rows_log2))
+}
+
+/// Checks a part-filled batch of steps, and then the first step alone as an ordinary circuit. In some cases a slice
+/// holds many steps, and in others a step spans many slices. Returns the rows of a step.
+fn check_in_slices<F: PrimeField>(r1cs: &Path, reference: &Reference, optimisation: &str, rows_log2: u32) -> u64 {
+    let (files, Reference { inputs, witnesses }) = (Files::find(r1cs), reference);
     let witnesses: Vec<Vec<F>> = witnesses.iter().map(|wires| wires.iter().map(|w| number(w)).collect()).collect();
     let count = witnesses.len();
     assert!(count >= 3);
@@ -154,10 +171,10 @@ fn run<F: PrimeField>(name: &str, prime: &str, optimisation: &str, rows_log2: u3
         assert_same_witness_by(RunBy::Cluster, &fuelled, &inputs);
     }
 
-    let ordinary = setup::<F>(&r1cs, None, rows_log2.min(rows.ilog2() - 2)).unwrap();
+    let ordinary = setup::<F>(r1cs, None, rows_log2.min(rows.ilog2() - 2)).unwrap();
     let mut first = inputs["steps"][0].clone();
     first["step_in"] = inputs["step_in"].clone();
-    let batch = ordinary.pack_witness(&compiler::witness(&r1cs, &first.to_string(), "first.wtns")).unwrap();
+    let batch = ordinary.pack_witness(&compiler::witness(r1cs, &first.to_string(), "first.wtns")).unwrap();
     assert_eq!(ordinary.pack_input(first.to_string().as_bytes(), None, Limits::default()).unwrap(), batch);
     let split = ordinary.split(&batch).unwrap();
     assert_eq!(split.public_inputs, witnesses[0][1..=2 * n]);
