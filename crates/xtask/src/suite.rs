@@ -1,6 +1,7 @@
 //! Lists the steps that build and run the tests, with the cores that each takes and what it waits for.
 //!
 //! A pair such as `(4, 120)` is a step's cores, and roughly its seconds. The table at the end of a run shows both.
+//! The seconds order the steps. Count a program that has one long thread as long, since more cores cannot shorten its end.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -26,7 +27,8 @@ const WALLET: &str = "build the wallet";
 const PROGRAMS: &[(&str, Kind, (usize, u32))] = &[
     ("ceremony/", Computing, (4, 40)),
     ("checked kernels/", Computing, (4, 120)),
-    ("circom/", Computing, (4, 40)),
+    ("circom/circom", Computing, (4, 260)),
+    ("circom/", Computing, (1, 20)),
     ("circuit/", Computing, (2, 20)),
     ("files/", Computing, (1, 5)),
     ("import/", Computing, (4, 60)),
@@ -34,12 +36,14 @@ const PROGRAMS: &[(&str, Kind, (usize, u32))] = &[
     ("ledger/", Computing, (8, 150)),
     ("members/simulation", Computing, (8, 150)),
     ("members/", Timed, (3, 60)),
-    ("payments/", Computing, (4, 40)),
+    ("payments/", Computing, (4, 160)),
     ("prover/", Computing, (4, 50)),
     ("records/", Computing, (2, 20)),
     ("scheduler/", Computing, (4, 120)),
     ("sequencer/cluster", Timed, (4, 70)),
-    ("simulator/", Computing, (6, 150)),
+    ("simulator/chaos", Computing, (12, 240)),
+    ("simulator/queues", Computing, (6, 160)),
+    ("simulator/", Computing, (4, 50)),
     ("solidity/", Computing, (4, 200)),
     ("store/", Timed, (2, 40)),
     ("verifier/", Computing, (2, 10)),
@@ -222,7 +226,7 @@ fn of_the_shipped_program(in_memory: bool) -> Vec<Job<'static>> {
         timed("mutants", (5, 100), Box::new(|turn, _| run_quietly(&turn.sh, mutants::hunt(&turn.sh)))).after([MUTANTS]),
         timed("settler", (3, 120), Box::new(|turn, tutti| run_quietly(&turn.sh, settler::tests(&turn.sh, tutti))))
             .after([SETTLER]),
-        timed("wallet", (4, 100), Box::new(|turn, tutti| run_quietly(&turn.sh, wallet::tests(&turn.sh, tutti)?)))
+        timed("wallet", (4, 220), Box::new(|turn, tutti| run_quietly(&turn.sh, wallet::tests(&turn.sh, tutti)?)))
             .after([SETTLER, WALLET]),
         timed(
             "known issues",
