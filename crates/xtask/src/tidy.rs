@@ -17,7 +17,7 @@ type Name = Vec<String>;
 const REEXPORTS_MAX: usize = 8;
 
 /// The libraries that are not yet held to this, since they still have modules whose types refer to each other.
-const EXEMPT: [&str; 2] = ["prover", "scheduler"];
+const EXEMPT: [&str; 1] = ["scheduler"];
 
 /// Checks each library in the folder `crates`, but for those in [`EXEMPT`].
 pub fn check(crates: &Path) -> Result<()> {
