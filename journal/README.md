@@ -145,6 +145,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [The kernels are compiled as smaller functions, and CI's steps overlap](build-time.md) | a first build took about 50 minutes of CPU | it still takes about 40, against an aim of 25 |
 | [The manual has a budget of words, which a test holds](manual.md) | it had grown to 86,000 words, with a sentence for each bug | the finer rules are now beside the code and in the journal |
 | [CI's steps share one pool that counts cores](ci-pool.md) | stages waited for each other, and builds starved the tests with real timeouts | each step must declare its cores |
+| [Modules import each other in no circle](circles.md) | a crate can then be read from the bottom up | some types live apart from their main users |
 
 ## The ledger that was replaced
 

@@ -32,6 +32,39 @@ since one step of 32 cores would have to wait for an empty machine. A test progr
 The tests' build ended after 617 s, and the processors were 99% busy when they were sampled at 14 minutes. So the pool is bound by the work, and no longer by its order. The next gains are
 one build of the program, and cheaper worlds in the simulator.
 
+## The tail
+
+With more tests, a run took 1,026 s. The builds ended after 410 s. `circom/circom` began only at 659 s, and ended 110 s after every other step. The payments' unit tests and the wallet's came next.
+The first two were listed at 40 s, behind twelve programs of the simulator at 150 s each. And each had long tests on one thread. Linux shares a core among threads, so beside simulations with 32 threads each, such a test hardly moves until the machine empties.
+
+These are the programs' CPU seconds, once each, on a host with a load of 150 to 340:
+
+| Program | CPU |
+|---|---|
+| `simulator/chaos` | 1,635 |
+| `simulator/queues` | 505 |
+| the simulator's other ten together | 800 |
+| `circom/circom`, with its published circuits compiled already | 319 |
+| compiling those three circuits, on a thread each | 60, 50 and 33 |
+| the payments' unit tests, and their other tests | 242 and 133 |
+
+| Change | Gain by itself, on that host |
+|---|---|
+| The published circuits are steps of their own, which begin once the tools are there | up to 60 s of one thread leave the end of the run |
+| circom's tests compile a circuit once for both sizes of slices, and run their lists of gadgets side by side | the program took 99 s for 163, but 444 s of CPU for 319. The load differed, and the rise was not traced |
+| The payments' longest test deals its 300 cases to six threads | 22 s for 59, with 50 s of CPU for 46 |
+| `crowded_load` and `probe_overdue_factor` have [smaller cases](simulator.md#the-numbers-that-earn-least) | 8 runs of 4 machines for 128 of 13, and 40 small runs for 400 |
+| The three programs of the tail are listed as long, and the simulator's by their CPU | not measured. The wallet's 220 s are a guess |
+
+A new step runs the fault harness with queues, for 140 to 205 s of CPU. It passed six runs of six, at that load.
+
+**The order alone cannot reach 12 minutes,** since it can only remove the tail. What was looked at, and left:
+
+- **The simulator's profile is flat.** Reading tokio's paused clock takes about 12%, and `malloc` and `free` about 9%.
+- **`node --liftoff-only`** takes a small circuit's compiling from 1.7 s of CPU to 0.55, but SHA-256's from 11 to 16.
+- **Timed steps reserve cores that they leave partly idle.** By their listed sizes that is over a third of the run's core-seconds. The next thing to try is to let tests that compute, but no builds, onto those cores in the class `SCHED_IDLE`.
+  That could make a timed test fail by chance, so it needs many whole runs first.
+
 ## Two builds of the program remain
 
 The aim was to build each program once. The earlier and the next release's builds are gone. The shipped program and the tests' still differ,
