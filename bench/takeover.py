@@ -5,11 +5,14 @@ Each coordinator has a network namespace, its *machine*, which its ledger member
 `faults` strikes the leader's machine at a random moment of a batch, which `tutti submit --wait` sends.
 `handover` makes the leader's machine lossy or starved, and times how long it keeps the lead.
 `calm` strikes nothing, and counts the changes of leader.
+`busy` has two clients send without pause. It counts the changes of leader, and then times a fault. Give it large batches, with
+`--program target/release/tutti-hollow --setup '--curve bn254 --circuit level-20 --slices 16'`, and narrow links, with `--link`.
 """
 
 import argparse
 import contextlib
 import fcntl
+import functools
 import http.client
 import json
 import os
@@ -24,7 +27,8 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from datetime import datetime
 from pathlib import Path
@@ -38,6 +42,7 @@ PATIENCE_S = 180
 # A coordinator that has just started counts among the mirrors only once it has caught up.
 SETTLING_S = 1.5
 SLOW_EACH_WAY_S, LOSS_EACH_WAY = 0.1, 0.05
+NARROW_LINK = (20, 300)  # In Mbit/s, and the ms that its buffer holds.
 STARVED_RUNS_S, STARVED_WAITS_S = 0.004, 0.016
 TUNSETIFF, TUN_WITHOUT_HEADER = 0x400454CA, 0x1001
 # What a new leader logs, in order.
@@ -105,10 +110,17 @@ class Network:
     def heal(self) -> None:
         run("ip rule flush priority 2")
 
+    def shape(self, machine: int, link: Sequence[int] | None) -> None:
+        """Gives the machine's way out so many Mbit/s and a FIFO of so many ms, or no limit."""
+        limit = f"tbf rate {link[0]}mbit burst {max(link[0] // 8, 16)}kb latency {link[1]}ms" if link else "pfifo"
+        run(f"{self.inside(machine)} tc qdisc replace dev out root {limit}")
+
 
 class Cluster:
-    def __init__(self, program: Path, setup: str, has_members: bool) -> None:
-        self.program, self.network = program, Network()
+    def __init__(self, program: Path, setup: str, has_members: bool, link: Sequence[int] | None) -> None:
+        self.program, self.network, self.link = program, Network(), link
+        for k in MACHINES if link else []:
+            self.network.shape(k, link)
         self.commands: dict[str, str] = {}
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
         mirrors, members = (",".join(f"{address(k)}:{port}" for k in MACHINES) for port in (7701, 7702))
@@ -201,6 +213,9 @@ class Cluster:
         zone = [f"w{worker}" for worker in range(k, WORKERS, len(MACHINES))]
         frozen = {"freeze": self.machine(k), "zone": self.machine(k) + zone}.get(fault, [])
         spoilt = {"cut": (0, 1), "slow": (SLOW_EACH_WAY_S, 0), "lossy": (0, LOSS_EACH_WAY)}
+        spoilt["narrow"] = (SLOW_EACH_WAY_S, LOSS_EACH_WAY)
+        if fault == "narrow":
+            self.network.shape(k, NARROW_LINK)
         is_over = threading.Event()
         starving = threading.Thread(target=self.starve, args=(self.machine(k) if fault == "starved" else [], is_over))
         self.signal(frozen, signal.SIGSTOP)
@@ -216,6 +231,8 @@ class Cluster:
             starving.join()
         self.signal(frozen, signal.SIGCONT)
         self.network.heal()
+        if fault == "narrow":
+            self.network.shape(k, self.link)
         for name in self.machine(k) if fault == "kill" else []:
             self.nodes[name].wait()
             self.start(name)
@@ -307,18 +324,64 @@ def count_changes(cluster: Cluster, minutes: float) -> None:
     print(f"Busy threads for each core: {statistics.median(loads):.1f} at the median, {max(loads):.1f} at most.")
 
 
+@contextlib.contextmanager
+def sending(cluster: Cluster, waits: list[float]) -> Iterator[None]:
+    is_over = threading.Event()
+
+    def send() -> None:
+        while not is_over.wait(random.uniform(0, 0.5)):
+            waits.append(cluster.prove())
+
+    with ThreadPoolExecutor() as threads:
+        clients = [threads.submit(send) for _ in range(2)]
+        try:
+            yield
+        finally:
+            is_over.set()
+        for client in clients:
+            client.result()
+
+
+def time_while_busy(cluster: Cluster, faults: list[str], count: int, seconds: float) -> None:
+    cluster.leader_once_whole()
+    began, waits = time.time(), list[float]()
+    with sending(cluster, waits):
+        time.sleep(seconds)
+    changes = cluster.logged("leading", began, list(MACHINES))
+    print(f"no fault: {len(changes)} changes of leader, and {len(waits)} batches waited {spread(waits)} ms", flush=True)
+    for fault in faults:
+        bids, leads = list[float](), list[float]()
+        for _ in range(count):
+            if fault == "narrow":
+                cluster.restart_coordinators()
+            leader = cluster.leader_once_whole()
+            others = [k for k in MACHINES if k != leader]
+            with sending(cluster, []):
+                time.sleep(random.uniform(1, 3))
+                struck = time.time()
+                with cluster.struck(fault, leader):
+                    led = wait_for("a new leader", functools.partial(cluster.logged, "leading", struck, others))
+            bids.append(cluster.logged(STEPS["bid"], struck, others)[0] - struck)
+            leads.append(led[0] - struck)
+        each = " ".join(f"{1e3 * it:.0f}" for it in sorted(leads))
+        print(f"{fault}: a bid after {spread(bids)} ms, and a new leader after {spread(leads)} ({each})", flush=True)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--program", type=Path, default=Path(__file__).parents[1] / "target/release/tutti")
     parser.add_argument("--members", action="store_true", help="keep the archive on members, and not in a folder")
     parser.add_argument("--setup", default=SETUP, help="the flags of `tutti setup`")
+    parser.add_argument("--link", type=int, nargs=2, metavar=("MBIT/S", "MS"), help="each machine's rate and FIFO")
     parser.add_argument("--keep", type=Path, help="a new folder for the cluster and its logs, which is kept")
     commands = parser.add_subparsers(dest="command", required=True)
-    faults, handover, calm = map(commands.add_parser, ["faults", "handover", "calm"])
-    for command, kinds, trials in (faults, "kill freeze cut zone slow", 20), (handover, "lossy starved", 3):
-        command.add_argument("--only", nargs="+", choices=kinds.split(), default=kinds.split())
+    faults, handover, calm, busy = map(commands.add_parser, ["faults", "handover", "calm", "busy"])
+    timed = (faults, "kill freeze cut zone slow", 20), (handover, "lossy starved", 3), (busy, "freeze cut narrow", 6)
+    for command, kinds, trials in timed:
+        command.add_argument("--only", nargs="*", choices=kinds.split(), default=kinds.split())
         command.add_argument("--trials", type=int, default=trials)
     calm.add_argument("--minutes", type=float, default=60)
+    busy.add_argument("--seconds", type=float, default=30, help="how long to count the changes of leader")
     options = parser.parse_args()
     if not os.environ.get(INSIDE):
         # Every node ends with the first process of the new namespace of processes.
@@ -331,9 +394,12 @@ def main() -> None:
             options.keep.mkdir()
         os.chdir(options.keep or scratch)
         os.environ["XDG_CACHE_HOME"] = os.path.abspath("cache")
-        cluster = Cluster(program, options.setup, options.members)
+        os.environ["TUTTI_LAUNCHER_PID"] = str(os.getpid())  # That makes `tutti-hollow` act as `tutti`.
+        cluster = Cluster(program, options.setup, options.members, options.link)
         if options.command == "calm":
             count_changes(cluster, options.minutes)
+        elif options.command == "busy":
+            time_while_busy(cluster, options.only, options.trials, options.seconds)
         else:
             (time_faults if options.command == "faults" else time_handovers)(cluster, options.only, options.trials)
         cluster.signal(list(cluster.nodes), signal.SIGKILL)

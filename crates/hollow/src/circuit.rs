@@ -182,11 +182,20 @@ impl Catalog for Circuits {
 }
 
 impl tutti::Circuits for Circuits {
+    /// `--circuit level-20` has batches of 20 MB, for bench/takeover.py.
     fn recipe(&self, request: &Request) -> Result<Recipe> {
-        Builtin.recipe(request)
+        let Some(body_mb) = request.circuit.as_deref().and_then(|name| name.strip_prefix("level-")) else {
+            return Builtin.recipe(request);
+        };
+        let slices = request.slices.unwrap_or(4).max(1);
+        let input_bytes = body_mb.parse::<usize>()? * 1_000_000 / slices as usize;
+        Ok(Params { slices, input_bytes, split_ms: 0 }.recipe())
     }
 
     fn generate(&self, curve: CurveName, recipe: &Recipe, state: &std::path::Path, traffic: Traffic) -> Result<Bytes> {
-        Builtin.generate(curve, recipe, state, traffic)
+        if recipe.kind != KIND {
+            return Builtin.generate(curve, recipe, state, traffic);
+        }
+        Ok(Level::new(serde_json::from_value(recipe.params.clone())?)?.generate(traffic.seed))
     }
 }
