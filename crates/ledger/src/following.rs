@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
 use tutti_records::{UploadId, digest};
 use tutti_store::{Fault, RaceError, Store, race_as};
@@ -16,7 +17,7 @@ use crate::copying::Bounded;
 use crate::delay::RoundTrips;
 use crate::entry::Mark;
 use crate::error::{Error, Result};
-use crate::heartbeat::{Hints, Known, Role};
+use crate::heartbeat::{Gossip, HEARD_FOR, Hints, Known, Role};
 use crate::label::{self, Label, Labelled, NO_LABEL};
 use crate::layout::{self, HINTS, MIRROR_NUMBER, Position};
 use crate::log::Memory;
@@ -37,6 +38,7 @@ const UNMARKED: Position = Position { era: u64::MAX, slot: u64::MAX };
 pub fn start(node: &Arc<Node>) {
     for link in node.copies.mirrors.iter().filter(|link| link.number != node.options.number) {
         node.spawn(send_heartbeats(node.clone(), link.clone()));
+        node.spawn(probe_full_link(node.clone(), link.clone()));
     }
     node.spawn(probe_archive(node.clone()));
     node.spawn(check_archive(node.clone()));
@@ -72,6 +74,9 @@ async fn send_heartbeats(node: Arc<Node>, link: MirrorLink) {
         known = answer.clone().unwrap_or_default();
         {
             let mut status = node.status.lock();
+            if answer.is_ok() {
+                status.note_answer(link.number, sent);
+            }
             let round_trips = status.delays.0.entry(link.number).or_default();
             match answer {
                 Ok(_) => round_trips.add(round_trip, periods),
@@ -90,6 +95,26 @@ async fn send_heartbeats(node: Arc<Node>, link: MirrorLink) {
             () = node.outflow.until(|now| now.backlog() > periods.heartbeat), if !had_backlog => {}
         }
     }
+}
+
+/// Calls a coordinator in each period while its link may be full. A heartbeat waits for the answer to the last, so one that is late
+/// or lost holds up the next. These calls do not wait for each other.
+async fn probe_full_link(node: Arc<Node>, link: MirrorLink) {
+    let period = node.options.periods.heartbeat;
+    let may_be_full = |gossip: &Gossip| {
+        gossip.backlog_of(link.number) > period && gossip.recent(HEARD_FOR).any(|heard| heard.beat.from == link.number)
+    };
+    let turn = |()| async {
+        node.mirror.gossip.until(may_be_full).await;
+        sleep(period).await;
+    };
+    let probe = |()| async {
+        let sent = Instant::now();
+        if within(HEARD_FOR, link.head()).await.is_ok() {
+            node.status.lock().note_answer(link.number, sent);
+        }
+    };
+    stream::repeat(()).then(turn).for_each_concurrent(None, probe).await;
 }
 
 async fn follow_heartbeats(node: &Node) {

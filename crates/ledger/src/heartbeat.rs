@@ -2,6 +2,7 @@
 //! entry.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,8 +15,8 @@ use crate::entry::Mark;
 
 /// A heartbeat that is older than this no longer says anything about its sender.
 pub const HEARD_FOR: Duration = Duration::from_secs(3);
-/// A full link delays heartbeats, and drops some. So a leader's silence counts only after half its backlog, or this time at most.
-const SILENCE_EXCUSED_MAX: Duration = Duration::from_secs(1);
+/// What a full link's buffer may add to a call at one stroke. With the silence, a leader is still replaced within a second.
+const BUFFERED_MAX: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Role {
@@ -78,10 +79,22 @@ pub struct Heard {
     pub record: Bytes,
 }
 
+impl Heard {
+    /// From when the sender's silence counts, if it is an able leader. `answered` is the span of the latest call that it has answered.
+    ///
+    /// A full link delays heartbeats, and drops some. So for half the leader's backlog, its answers count as heartbeats too. The
+    /// next answer may find the link's buffer fuller. That is allowed for from the call's start and not from its end, so that
+    /// what a stopped leader has left in the buffer prolongs nothing (journal/slow-leader.md).
+    pub fn silent_from(&self, answered: Option<&Range<Instant>>) -> Instant {
+        let shown_alive = answered.map_or(self.at, |call| call.end.max(call.start + BUFFERED_MAX));
+        shown_alive.clamp(self.at, self.at + HEARD_FOR.min(self.beat.backlog / 2))
+    }
+}
+
 #[derive(Default)]
 pub struct Gossip {
     pub heard: BTreeMap<u8, Heard>,
-    /// The latest able leader that has been heard, with its epoch, and from when its silence counts.
+    /// The latest able leader that has been heard, with its epoch, and when.
     pub leader: Option<(u8, u64, Instant)>,
     pub hints: Hints,
     /// How often any coordinator's doubts have risen.
@@ -94,7 +107,7 @@ impl Gossip {
         if let (Role::Leading { epoch }, None) = (beat.role, &beat.trouble)
             && self.leader.is_none_or(|(_, latest, heard)| epoch >= latest || at - heard > HEARD_FOR)
         {
-            self.leader = Some((beat.from, epoch, at + SILENCE_EXCUSED_MAX.min(beat.backlog / 2)));
+            self.leader = Some((beat.from, epoch, at));
         }
         self.doubts += u64::from(before.as_ref().is_some_and(|before| beat.doubts > before.beat.doubts));
         if let Some(hints) = beat.hints.take() {

@@ -1,6 +1,7 @@
 //! What one coordinator's tasks share, and its health as that follows from their findings.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -72,6 +73,8 @@ pub struct Status {
     pub archive_is_unsafe: Option<String>,
     /// When each other mirror last took a heartbeat, and why it has not since.
     pub mirrors: BTreeMap<u8, (Option<Instant>, Option<String>)>,
+    /// The span of the latest call that each other coordinator has answered, of heartbeats and of the probes between them.
+    pub answered: BTreeMap<u8, Range<Instant>>,
     /// The loss that the last survey found.
     pub loss: Option<String>,
     /// Set while the ledger that was imported is still being written to.
@@ -88,6 +91,13 @@ pub struct Status {
 }
 
 impl Status {
+    /// An answer that a later call's has overtaken shows nothing new.
+    pub fn note_answer(&mut self, number: u8, sent: Instant) {
+        if self.answered.get(&number).is_none_or(|latest| latest.start < sent) {
+            self.answered.insert(number, sent..Instant::now());
+        }
+    }
+
     /// One slow probe shows nothing.
     fn archive_time(&self) -> Option<Duration> {
         self.archive_times.map(|[last, before]| last.min(before))
@@ -116,6 +126,7 @@ impl Node {
             archive_fault: Some((Error::Unavailable("it has not answered yet".into()), true)),
             archive_is_unsafe: None,
             mirrors: BTreeMap::new(),
+            answered: BTreeMap::new(),
             loss: None,
             old_ledger_lives: None,
             cache_behind: None,
@@ -346,11 +357,16 @@ impl Node {
             status.led = most_answered.copied().unwrap_or_else(Instant::now);
             return (Some(self.options.number), Duration::ZERO);
         }
-        let led = self.status.lock().led;
+        let (led, answered) = {
+            let status = self.status.lock();
+            (status.led, status.answered.clone())
+        };
         let epoch = self.log.chain().map_or(0, |chain| chain.state().epoch());
         self.mirror.gossip.read(|gossip| {
             let Some((number, its_epoch, at)) = gossip.leader else { return (None, self.awake_since(led)) };
-            let leads = its_epoch >= epoch && gossip.heard[&number].beat.role == Role::Leading { epoch: its_epoch };
+            let heard = &gossip.heard[&number];
+            let leads = its_epoch >= epoch && heard.beat.role == Role::Leading { epoch: its_epoch };
+            let at = if leads && heard.beat.trouble.is_none() { heard.silent_from(answered.get(&number)) } else { at };
             ((leads && at.elapsed() < self.options.periods.silence).then_some(number), self.awake_since(at.max(led)))
         })
     }

@@ -78,8 +78,6 @@ async fn a_leader_in_a_slow_zone_is_replaced_as_soon_as_a_silent_one_and_not_aga
     assert!(replaced.elapsed() >= Duration::from_secs(60));
 }
 
-const MEGABIT: u64 = 125_000;
-
 /// Two clients save so many bodies of 8 MiB each, with a pause after each body.
 async fn save_bodies(term: &Term, count: usize) {
     let client = async |client| {
@@ -94,13 +92,64 @@ async fn save_bodies(term: &Term, count: usize) {
 /// The heartbeats of whichever coordinator leads queue behind the bodies that it sends.
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_fills_its_own_link_keeps_the_lead() {
-    for megabits in [20, 100] {
+    for (megabits, drops_one_in) in [(20, 0), (100, 0), (20, 5), (100, 5)] {
         let (rig, term) = Rig::led(3).await;
         rig.whole().await;
-        rig.hosts.iter().for_each(|host| host.rate.store(megabits * MEGABIT, SeqCst));
+        rig.hosts.iter().for_each(|host| host.way_out.set_megabits(megabits));
+        rig.hosts[0].way_out.drop_one_in(drops_one_in);
         tokio::select! {
             () = until_accused(&rig) => panic!("the leader is accused at {megabits} Mbit/s"),
             () = save_bodies(&term, 3) => {}
+        }
+    }
+}
+
+/// Sends workers inputs of 8 MiB every so often, at each phase of the heartbeats in turn.
+async fn send_inputs(rig: &Rig, term: &Term, count: usize) {
+    for _ in 0..count {
+        term.note_sending(8 << 20);
+        // The heartbeat that announces the backlog is small, so it leaves first.
+        sleep(Duration::from_millis(5)).await;
+        rig.hosts[0].way_out.send_to_many(8 << 20);
+        sleep(Duration::from_millis(9_013)).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_inputs_fill_its_link_at_one_stroke_keeps_the_lead() {
+    for (megabits, drops_one_in) in [(20, 0), (100, 0), (20, 5), (100, 5)] {
+        let (rig, term) = Rig::led(3).await;
+        rig.whole().await;
+        rig.hosts[0].way_out.set_megabits(megabits);
+        rig.hosts[0].way_out.drop_one_in(drops_one_in);
+        tokio::select! {
+            () = until_accused(&rig) => panic!("the leader is accused at {megabits} Mbit/s"),
+            () = send_inputs(&rig, &term, 20) => {}
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_paused_with_a_backlog_is_replaced_within_a_second() {
+    for (megabits, has_bodies) in [(20, true), (100, true), (20, false), (5000, false)] {
+        for pause_at_ms in (30..1500).step_by(130) {
+            let (rig, term) = Rig::led(3).await;
+            rig.whole().await;
+            rig.hosts.iter().for_each(|host| host.way_out.set_megabits(megabits));
+            let send =
+                async { if has_bodies { save_bodies(&term, 3).await } else { send_inputs(&rig, &term, 1).await } };
+            let replace = async {
+                sleep(Duration::from_millis(pause_at_ms)).await;
+                rig.hosts[0].is_paused.store(true, SeqCst);
+                let paused = Instant::now();
+                rig.lead(1).await;
+                paused.elapsed()
+            };
+            let time = tokio::select! {
+                time = replace => time,
+                () = send => unreachable!(),
+            };
+            assert!(time < Duration::from_millis(850), "{time:?} at {megabits} Mbit/s, paused at {pause_at_ms} ms");
         }
     }
 }
@@ -110,11 +159,11 @@ async fn a_leader_whose_zone_turns_slow_or_narrow_is_replaced_though_it_sends_bo
     for (delay_ms, megabits) in [(100, 5000), (0, 20), (100, 20)] {
         let (rig, term) = Rig::led(3).await;
         rig.whole().await;
-        rig.hosts.iter().for_each(|host| host.rate.store(5000 * MEGABIT, SeqCst));
+        rig.hosts.iter().for_each(|host| host.way_out.set_megabits(5000));
         save_body(&term, QUEUE, "first", vec![0; 8 << 20].into()).await.unwrap();
         sleep(Duration::from_secs(3)).await;
         rig.hosts[0].delay_ms.store(delay_ms, SeqCst);
-        rig.hosts[0].rate.store(megabits * MEGABIT, SeqCst);
+        rig.hosts[0].way_out.set_megabits(megabits);
         tokio::select! {
             accused = timeout(Duration::from_millis(700), until_accused(&rig)) => accused.unwrap(),
             () = save_bodies(&term, 3) => unreachable!(),

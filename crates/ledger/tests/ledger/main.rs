@@ -6,6 +6,7 @@ mod damage;
 mod elections;
 mod forgetting;
 mod formats;
+mod link;
 mod mirrors;
 mod outages;
 mod packs;

@@ -1,7 +1,6 @@
 //! A cluster in memory, whose disks and links can be broken.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
@@ -9,17 +8,17 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{sleep, timeout};
 pub use tutti_ledger::admin::{self, Copies, Waiting, Wishes};
 pub use tutti_ledger::{Error, Ledger, Options, Term, View};
 pub use tutti_records::*;
 pub use tutti_store::{Endpoint, Fault, Memory, Store};
 
+use crate::link::Link;
+
 pub const QUEUE: &str = DEFAULT_QUEUE;
 pub const LEDGER: LedgerId = LedgerId { made_ms: 1, random: 1 };
 pub const SEED: Seed = Seed::insecure([7; 32]);
-/// With a heartbeat's period, that is more than the silence after which a leader is replaced.
-const LINK_BUFFER: Duration = Duration::from_millis(400);
 pub type Snapshot = BTreeMap<String, Bytes>;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -152,26 +151,18 @@ pub struct Host {
     /// This coordinator's own way to the archive.
     pub archive: Arc<Disk>,
     pub is_cut_off: AtomicBool,
+    /// Its process neither calls nor answers, but what it has sent still arrives.
+    pub is_paused: AtomicBool,
     /// What its network adds to each way.
     pub delay_ms: AtomicU64,
-    /// The bytes a second of its way out, or zero if that takes no time.
-    pub rate: AtomicU64,
-    /// Since when that way has been busy, and until when it will be.
-    busy: Mutex<Option<Range<Instant>>>,
+    pub way_out: Link,
     ledger: Mutex<Option<Ledger>>,
 }
 
 impl Host {
-    /// Large messages queue without a bound. A small one has a connection of its own, and waits only for the link's buffer,
-    /// which TCP's slow start fills at the link's own rate.
-    async fn send(&self, bytes: usize) {
-        let (rate, now) = (self.rate.load(SeqCst), Instant::now());
-        if rate > 0 {
-            let time = Duration::from_secs_f64(bytes as f64 / rate as f64);
-            let busy = self.busy.lock().take().filter(|busy| busy.end > now).unwrap_or(now..now);
-            *self.busy.lock() = Some(busy.start..busy.end + time);
-            let buffered = LINK_BUFFER.min(now - busy.start);
-            sleep_until(if bytes < 10_000 { busy.end.min(now + buffered) } else { busy.end + time }).await;
+    async fn until_running(&self) {
+        while self.is_paused.load(SeqCst) {
+            sleep(Duration::from_millis(10)).await;
         }
     }
 }
@@ -185,16 +176,18 @@ struct Wire {
 impl Endpoint for Wire {
     async fn call(&self, request: Bytes) -> Result<Bytes, Fault> {
         if let Some(from) = &self.from {
-            from.send(request.len()).await;
+            from.until_running().await;
+            from.way_out.send(request.len()).await;
         }
         let delay_ms: u64 = self.from.iter().chain([&self.to]).map(|host| host.delay_ms.load(SeqCst)).sum();
         sleep(Duration::from_millis(1 + delay_ms)).await;
         if self.from.iter().chain([&self.to]).any(|host| host.is_cut_off.load(SeqCst)) {
             std::future::pending::<()>().await;
         }
+        self.to.until_running().await;
         let mirror = self.to.ledger.lock().as_ref().map(Ledger::mirror);
         let answer = mirror.ok_or(Fault::Down("it is stopped".into()))?.call(request).await;
-        self.to.send(answer.as_ref().map_or(0, Bytes::len)).await;
+        self.to.way_out.send(answer.as_ref().map_or(0, Bytes::len)).await;
         if delay_ms > 0 {
             sleep(Duration::from_millis(delay_ms)).await;
         }
