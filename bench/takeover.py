@@ -69,7 +69,8 @@ def wait_for(what: str, look: Callable[[], Any]) -> Any:
 class Network:
     """This process's namespace routes between the others. A spoilt machine's packets take a detour through this process."""
 
-    def __init__(self) -> None:
+    def __init__(self, link: Sequence[int] | None, tcp: str | None) -> None:
+        self.link, congestion = link, f"congctl {tcp}" if tcp else ""
         self.holders = [subprocess.Popen(["unshare", "--net", "sleep", "inf"]) for _ in [*MACHINES, OUTSIDE]]
         for k, holder in enumerate(self.holders):
             while os.readlink(f"/proc/{holder.pid}/ns/net") == os.readlink("/proc/self/ns/net"):
@@ -77,7 +78,9 @@ class Network:
             run(f"""ip link add name to{k} type veth peer name out netns {holder.pid}
                     ip address add 10.0.{k}.1/24 dev to{k}; ip link set dev to{k} up
                     {self.inside(k)} sh -ec 'ip link set lo up; ip address add {address(k)}/24 dev out
-                                             ip link set dev out up; ip route add default via 10.0.{k}.1'""")
+                                             ip link set dev out up; ip route add default via 10.0.{k}.1 {congestion}'""")
+        for k in MACHINES if link else []:
+            self.shape(k, link)
         self.detour = os.open("/dev/net/tun", os.O_RDWR)
         fcntl.ioctl(self.detour, TUNSETIFF, struct.pack("16sH22x", b"detour", TUN_WITHOUT_HEADER))
         run("""echo 1 > /proc/sys/net/ipv4/ip_forward; ip link set dev detour up
@@ -117,10 +120,8 @@ class Network:
 
 
 class Cluster:
-    def __init__(self, program: Path, setup: str, has_members: bool, link: Sequence[int] | None) -> None:
-        self.program, self.network, self.link = program, Network(), link
-        for k in MACHINES if link else []:
-            self.network.shape(k, link)
+    def __init__(self, program: Path, setup: str, has_members: bool, network: Network) -> None:
+        self.program, self.network = program, network
         self.commands: dict[str, str] = {}
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
         mirrors, members = (",".join(f"{address(k)}:{port}" for k in MACHINES) for port in (7701, 7702))
@@ -232,7 +233,7 @@ class Cluster:
         self.signal(frozen, signal.SIGCONT)
         self.network.heal()
         if fault == "narrow":
-            self.network.shape(k, self.link)
+            self.network.shape(k, self.network.link)
         for name in self.machine(k) if fault == "kill" else []:
             self.nodes[name].wait()
             self.start(name)
@@ -373,6 +374,7 @@ def main() -> None:
     parser.add_argument("--members", action="store_true", help="keep the archive on members, and not in a folder")
     parser.add_argument("--setup", default=SETUP, help="the flags of `tutti setup`")
     parser.add_argument("--link", type=int, nargs=2, metavar=("MBIT/S", "MS"), help="each machine's rate and FIFO")
+    parser.add_argument("--tcp", help="the congestion control, such as cubic or bbr [default: the host's]")
     parser.add_argument("--keep", type=Path, help="a new folder for the cluster and its logs, which is kept")
     commands = parser.add_subparsers(dest="command", required=True)
     faults, handover, calm, busy = map(commands.add_parser, ["faults", "handover", "calm", "busy"])
@@ -395,7 +397,7 @@ def main() -> None:
         os.chdir(options.keep or scratch)
         os.environ["XDG_CACHE_HOME"] = os.path.abspath("cache")
         os.environ["TUTTI_LAUNCHER_PID"] = str(os.getpid())  # That makes `tutti-hollow` act as `tutti`.
-        cluster = Cluster(program, options.setup, options.members, options.link)
+        cluster = Cluster(program, options.setup, options.members, Network(options.link, options.tcp))
         if options.command == "calm":
             count_changes(cluster, options.minutes)
         elif options.command == "busy":
