@@ -76,7 +76,7 @@ a first one that has kept up with the upload, and that has a sixteenth of the up
 | 5 | 35.1 s; 1.38 | 26.9 s; 1.06 | not run |
 
 At first that small trial had only 62 ms, so a client that was 80 ms away never left a crawling coordinator: 16 MiB took 36 s, and not 5. An empty trial now opens the connection, and
-the small one may take that trial's time too. The far client then took 5 to 7 s, and a slow client sent 1.1 bodies. No test forces either case, since both depend on a real socket's buffers.
+the small one may take that trial's time too. The far client then took 5 to 7 s, and a slow client sent 1.1 bodies. The tests in `client/src/crawl.rs` force both cases, on modelled links and a virtual clock.
 
 ## The job is new
 

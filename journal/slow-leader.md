@@ -43,7 +43,7 @@ A standby now holds the leader's quicker probe against its own slower one.
 ## A leader that fills its own link
 
 Its heartbeats queue behind its bodies, and each successor is as slow once it leads. So the lead went round. **Now a heartbeat gives its sender's *backlog*:** the time that its bodies and inputs may still take, at half the best rate
-that its link has shown in this term (`ledger/src/outflow.rs`). The others take that off its round trips, and allow half as much more silence, up to 1 s. Small calls also have connections of their own: a heartbeat had to dial
+that its link has shown in this term (`ledger/src/outflow.rs`). The others take that off its round trips, and [allow more silence](#a-leader-that-stops-while-its-link-is-full). Small calls also have connections of their own: a heartbeat had to dial
 whenever chunks had taken the pool's.
 
 Each coordinator's way out had this rate and this FIFO, and two clients sent batches for 30 s, on a busy host.
@@ -64,6 +64,50 @@ On a virtual clock, a leader whose link of 5 Gbit/s turns slow, narrow or both i
 | Tell the two directions' delays apart | A zone that is only narrow delays one direction, just as a full link does |
 | Learn from a change of leader that gained nothing | It costs one needless change, and a zone that was slow for a moment would teach the wrong lesson |
 | A deadline for each chunk, in place of one leaky bucket | Built first. At 20 Mbit/s the lead moved once in one run, probably since TCP starved one chunk while others passed it |
+
+## A leader that stops while its link is full
+
+At first a backlog excused up to 1 s of silence. A paused leader's last heartbeat still had the link's buffer to cross, and the 1.35 s began only then. A zone that turned narrow was left as late. Large inputs brought that excuse on any link.
+
+The long gaps had a cause of our own: a heartbeat waits for the answer to the last, so one lost packet silenced its link for two round trips and 200 ms.
+**Now the others probe a leader that has a backlog ten times a second, with calls that do not wait for each other. Its silence counts from the latest answer, or from 0.4 s after that call began, whichever is later.**
+A stopped leader answers no later call, so a standby bids after 0.75 s, or 0.35 s after the buffer has drained. No message has changed.
+
+    bench/takeover.py --program target/release/tutti-hollow --setup '--curve bn254 --circuit level-8 --slices 16' --link 100 250 busy
+
+Two clients sent without pause, and the inputs were as large as the bodies. Each cell is the time from the fault to a new leader in ms, as the median and the worst of 6 to 10 trials, at a load of 100 to 300 on 32 cores.
+*Narrow* gives the leader's machine round trips of 200 ms, 5% loss each way, and a way out of 20 Mbit/s. TCP was BBR unless a row says otherwise.
+
+| Each way out, its FIFO, and a body | Fault | Before | Now |
+|---|---|---|---|
+| 100 Mbit/s, 250 ms, 8 MB | frozen | 1,431; 1,582 | 753; 798 |
+| The same, with CUBIC | frozen | not run | 735; 758 |
+| The same, with CUBIC | cut off | not run | 664; 722 |
+| 20 Mbit/s, 300 ms, 4 MB | frozen | 1,505; 1,580 | 764; 835 |
+| 1 Gbit/s, 60 ms, 40 MB | frozen | 881; 1,330 | 721; 759 |
+| The same | narrow | 1,363; 1,435 | 767; 868 |
+| No limit, 40 MB | narrow | 355; 392 | 523; 758 |
+
+The last row's two runs were ten minutes apart, and calm batches took three times as long in the second. The worst of any trial was 986 ms, for a leader that was cut off at 100 Mbit/s with BBR.
+
+**The lead does not go round.** With a folder and no fault, neither program changed its leader in about 40 minutes of full links, of 20 and 100 Mbit/s, with FIFOs of 20 to 1,000 ms, and with BBR and CUBIC.
+With members, CUBIC, 100 Mbit/s and 50 ms, the lead moved four times in 13 minutes before, and once now. That was not traced. The backlog does not count what a member on the leader's machine sends.
+
+| Option, in the tests' model of a link | A full link | A paused leader |
+|---|---|---|
+| An excuse of 1 s | keeps its leader | 1.35 s |
+| An excuse of 0.5 s | loses it, once packets are dropped | over 0.9 s |
+| No excuse | loses it | under 0.85 s |
+| The 0.4 s from the call's start, with no probes | loses it | under 0.85 s |
+| Probes, without the 0.4 s | loses it, when inputs fill the buffer at one stroke | under 0.85 s |
+| **Both** | keeps it | under 0.85 s |
+
+Heartbeats cannot be kept from queuing: they have their own connections already, and a FIFO in the network heeds no priority.
+
+**That model was too kind** (`ledger/tests/ledger/link.rs`). It dropped no packet, filled its buffer only gradually, never carried inputs, and had no pause that lets queued messages arrive. It now has all four.
+It still drops packets in a fixed pattern and never twice, dials for free, and leaves out the archive's writes and the members' traffic.
+
+**What is left.** A slow leader that still answers is excused for its whole backlog. And a buffer of over 0.65 s delays the replacement of a paused leader beyond the second.
 
 ## The earlier design, on etcd
 
