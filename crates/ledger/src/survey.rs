@@ -224,7 +224,8 @@ impl Survey {
         }
 
         let Some(last) = chains.last().map(|chain| chain.position()) else {
-            let why = if restored > 0 { "a restore is under way, or was cut short" } else { "no copy has its first entry" };
+            let why =
+                if restored > 0 { "a restore is under way, or was cut short" } else { "no copy has its first entry" };
             return Err(log.halt(why.into(), &entries));
         };
         let mut damaged = self.shown().flat_map(|shown| &shown.damaged);
