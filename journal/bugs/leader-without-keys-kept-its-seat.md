@@ -8,7 +8,7 @@ Every upload to the queue got 503, though both standbys and every worker had its
 **Fix.** A leader resigns if it has refused an upload for that reason alone, and a standby is up. It does not restart, and stands again after 5 s.
 If the folder is missing or damaged, it [waits until the other queues are idle](missing-folder-sent-the-seat-round.md), or for a minute.
 
-**Tests.** `a_leader_that_cannot_open_a_queues_keys_says_so_and_gives_way_to_one_that_can`, end to end, and
+**Tests.** `a_leader_that_cannot_open_a_queues_keys_says_so_and_gets_them_from_a_standby`, end to end, and
 `keys_that_no_coordinator_can_open_cost_ever_fewer_changes_of_leader`.
 
 **Cost.** Every queue has a change of leader. The ledger does not say which keys a standby has, so if none has them, the seat goes round while uploads come.

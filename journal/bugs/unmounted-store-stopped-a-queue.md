@@ -9,7 +9,7 @@ A queue that streams its blocks never is.
 **Fix.** A minute after its term's first such refusal, the leader gives way all the same, with the usual doubling gap between its handovers.
 At first it did so only once an hour. A test then got the seat back to that coordinator, and the queue stalled again.
 
-**Tests.** `a_leader_whose_folder_stays_missing_gives_way_though_another_queue_is_busy`, end to end.
+**Tests.** `a_leader_that_cannot_borrow_its_keys_gives_way_though_another_queue_is_busy`, end to end.
 
 **Cost.** If no coordinator has the keys, the leader changes once a minute at first, and in the end once an hour for each coordinator, for as long as that queue's client keeps sending.
 

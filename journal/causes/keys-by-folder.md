@@ -11,6 +11,24 @@ and the parent of the other sets. Commands and leaders had to guess which keys a
 - **Ask the cluster which keys are in service, and fail if it does not answer.** A guess exported the contract of removed keys.
 - **"Missing", "unreadable" and "down" look alike from one coordinator.** A leader that gives way without knowing whether a standby has the keys only sends the seat round.
 
+## Coordinators lend each other a set's files
+
+The ledger names each set by its manifest's digest, and the manifest names each file by its hash. Yet a coordinator looked for those files only in the set's folder.
+So a leader with an empty disk, whose store lacked a folder, gave its seat to a standby that had the set, and every queue paid for that. A test on real processes demanded just that.
+
+| Option | Trouble |
+|---|---|
+| Store each set under its digest, with names as aliases | Every store must be migrated, and the digest's folder can go missing too |
+| Put a coordinator's files into the ledger | A new kind of object, and a circom circuit's files can take gigabytes |
+| Never give way | A queue stops, though a standby has its keys |
+| **Borrow each file by its digest** | Chosen. Nothing that is stored changes |
+
+If no mirror gives a file, a coordinator takes it from a set that it has open under another name, or else from a coordinator whose heartbeat lists the set (`coordinator/src/key_loans.rs`).
+It checks the digest, and keeps a copy. Standbys do the same, so the files spread before anyone needs them. The status still names the folder that is missing.
+
+The handover stays for what a loan cannot mend: a store that hangs for longer than an upload waits, a lender that could keep no copy, or a program that cannot build the circuit.
+The tests are `a_leader_whose_folder_stays_missing_borrows_the_keys_and_keeps_its_seat` and `a_leader_that_cannot_borrow_its_keys_gives_way_though_another_queue_is_busy`.
+
 ## The bugs
 
 Lost data:

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, select_ok};
 use parking_lot::Mutex;
@@ -13,12 +14,15 @@ use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{error, warn};
 use tutti_circuit::Unavailable;
-use tutti_keys::{Catalog, FIRST_KEYS, Hash, INSECURE_WARNING, KeySet, KeyStore, Manifest, SliceFiles, is_test_key};
+use tutti_keys::{
+    Catalog, FIRST_KEYS, Hash, INSECURE_WARNING, KeySet, KeyStore, Lender, Manifest, SliceFiles, is_test_key,
+};
 use tutti_net::Starts;
 use tutti_protocol::KeySetId;
 use tutti_records::{Digest, KeySetRecord, QueueRecord, State, checksum};
 
 use crate::check::Checker;
+use crate::key_loans::Lenders;
 use crate::options::Options;
 use crate::proof_system::{self, ProofSystem};
 use crate::splitters::Splitters;
@@ -41,6 +45,7 @@ pub(crate) struct Keyring {
     first_key: Digest,
     options: Options,
     catalog: Arc<dyn Catalog>,
+    lenders: Lenders,
     /// By the name, and the digest of the manifest.
     sets: Mutex<HashMap<(String, Digest), Attempts>>,
 }
@@ -78,12 +83,13 @@ pub(crate) struct OpenKeys {
     pub checker: Checker,
     /// Why the set proves no batch, if setup would refuse its circuit. It is open all the same, so that it can be replaced.
     pub flaw: Option<String>,
+    slice_files: Arc<SliceFiles>,
     _store_watch: AbortOnDropHandle<()>,
     _slice_copying: AbortOnDropHandle<()>,
 }
 
 impl Keyring {
-    pub fn new(options: &Options, first: KeySet, catalog: Arc<dyn Catalog>) -> Arc<Self> {
+    pub fn new(options: &Options, first: KeySet, catalog: Arc<dyn Catalog>, lenders: Lenders) -> Arc<Self> {
         let first_is_insecure = is_test_key(&first.manifest.verifying_key);
         let first_manifest = first.manifest.digest().0;
         let first_key = tutti_records::digest(&first.manifest.verifying_key);
@@ -94,6 +100,7 @@ impl Keyring {
             first_key,
             options: options.clone(),
             catalog,
+            lenders,
             sets: Mutex::default(),
         })
     }
@@ -117,7 +124,14 @@ impl Keyring {
 
     /// [`Keyring::open`], for a caller that cannot wait long.
     pub async fn open_soon(self: &Arc<Self>, set: &KeySetRecord) -> anyhow::Result<Arc<OpenKeys>> {
-        let opened = tokio::time::timeout(REQUEST_WAIT_MAX, self.open(&set.name, set.manifest)).await;
+        let opening = async {
+            match self.open(&set.name, set.manifest).await {
+                // That attempt may have begun before the lender had the set.
+                Err(_) if self.has_lender(set) => self.open(&set.name, set.manifest).await,
+                opened => opened,
+            }
+        };
+        let opened = tokio::time::timeout(REQUEST_WAIT_MAX, opening).await;
         Ok(opened.with_context(|| format!("the keys `{}` are not open yet", set.name))??)
     }
 
@@ -236,6 +250,40 @@ impl Keyring {
         open.map(|keys| keys.id()).collect()
     }
 
+    /// A file from this coordinator's own copy of the open set with this manifest, under whichever name.
+    pub async fn own_file(&self, set: Hash, file: Hash) -> Option<Bytes> {
+        let keys = self.sets.lock().iter().find_map(|((_, manifest), attempts)| {
+            attempts.opening.peek().filter(|_| *manifest == set.0)?.clone().ok()
+        })?;
+        if file == set {
+            return Some(keys.manifest.to_json().into());
+        }
+        match keys.store.own_object(file).await {
+            None => keys.slice_files.own_file(file).await,
+            found => found,
+        }
+    }
+
+    /// Whether another coordinator says that it has this set open.
+    pub fn has_lender(&self, set: &KeySetRecord) -> bool {
+        !self.lenders.of(Hash(set.manifest)).is_empty()
+    }
+
+    /// Where a set's files come from if its folder does not give them.
+    fn lender(self: &Arc<Self>, set: Hash) -> Lender {
+        let keyring = Arc::downgrade(self);
+        Arc::new(move |file| {
+            let keyring = keyring.upgrade();
+            Box::pin(async move {
+                let keyring = keyring?;
+                match keyring.own_file(set, file).await {
+                    None => keyring.lenders.borrow(set, file).await,
+                    found => found,
+                }
+            })
+        })
+    }
+
     /// Starts to open every set that these queues have in service. One set's key store cannot hold up the others.
     pub fn start_opening_all(self: &Arc<Self>, queues: &[QueueRecord]) {
         for (name, manifest) in BTreeSet::from_iter(sets_in_service(queues).map(|set| (&set.name, set.manifest))) {
@@ -268,10 +316,11 @@ impl Keyring {
         })
     }
 
-    async fn read(&self, name: String, manifest: Digest) -> anyhow::Result<Arc<OpenKeys>> {
+    async fn read(self: &Arc<Self>, name: String, manifest: Digest) -> anyhow::Result<Arc<OpenKeys>> {
+        let store = self.first.store.named(&name)?.with_lender(self.lender(Hash(manifest)));
         let mut keys = match name.as_str() {
-            FIRST_KEYS if self.first.manifest.digest().0 == manifest => self.first.clone(),
-            _ => KeySet::open_named(&self.first.store, &name, Hash(manifest)).await?,
+            FIRST_KEYS if self.first.manifest.digest().0 == manifest => KeySet::new(self.first.manifest.clone(), store),
+            _ => KeySet::open_with_digest(store, Hash(manifest)).await?,
         };
         if keys.manifest.is_insecure() {
             warn!(keys = name, "{INSECURE_WARNING}");
@@ -310,7 +359,8 @@ impl Keyring {
             checker: Checker::new(&self.options, &keys),
             proof_system,
             _store_watch: AbortOnDropHandle::new(tokio::spawn(keys.store.clone().watch(keys.manifest.clone()))),
-            _slice_copying: AbortOnDropHandle::new(tokio::spawn(slice_files.keep_complete())),
+            _slice_copying: AbortOnDropHandle::new(tokio::spawn(slice_files.clone().keep_complete())),
+            slice_files,
             manifest: keys.manifest,
             store: keys.store,
         }))

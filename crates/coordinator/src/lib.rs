@@ -59,11 +59,13 @@ mod followers;
 mod handover;
 mod head_starts;
 mod idle;
+mod key_loans;
 mod keyring;
 mod leader;
 mod leader_contact;
 mod ledger_contact;
 mod ledger_watch;
+mod lending;
 mod limits;
 mod link_threads;
 mod linked_workers;
@@ -99,6 +101,7 @@ use tutti_store::remote::Tls;
 pub use crate::copies::check_archive_apart;
 use crate::credentials::Credentials;
 use crate::disk::DiskGauge;
+use crate::key_loans::Lenders;
 use crate::keyring::Keyring;
 use crate::members::MemberWatch;
 use crate::node::Node;
@@ -136,8 +139,11 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     if keys.manifest.kind() != tutti_api::KeyKind::Test {
         real_keys::check(&options, "these keys are real")?;
     }
-    let (keyring, members) = (Keyring::new(&options, keys, catalog), MemberWatch::new(options.ledger.clone(), tls));
     let connector = Connector::new(&identity)?;
+    let lenders =
+        Lenders { ledger: ledger.clone(), connector: connector.clone(), addresses: options.coordinators.clone() };
+    let (keyring, members) =
+        (Keyring::new(&options, keys, catalog, lenders), MemberWatch::new(options.ledger.clone(), tls));
     let node = Arc::new(Node::new(options, credentials, connector, keyring, ledger, disk, members, partials)?);
     let mut serve_clients = Box::pin(api::serve(node.clone(), api::routes(node.clone())));
     tokio::select! {

@@ -46,7 +46,8 @@ pub(crate) struct Served {
 
 impl Served {
     pub fn new(node: Arc<Node>) -> Self {
-        Served { standbys: Standbys::new(crate::api::routes(node.clone())), node }
+        let routes = crate::api::routes(node.clone()).merge(crate::lending::routes(node.keyring.clone()));
+        Served { standbys: Standbys::new(routes), node }
     }
 }
 

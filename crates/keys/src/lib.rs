@@ -80,5 +80,5 @@ pub use manifest::{CeremonyOrigin, Manifest, SizeKeys, SliceKeys, VERIFYING_KEY_
 pub use publish::NewKeys;
 pub use setup::{Secrecy, is_test_key, setup};
 pub use slice_files::SliceFiles;
-pub use store::{FIRST_KEYS, KeyStore};
+pub use store::{FILE_BYTES_MAX, FIRST_KEYS, KeyStore, Lender};
 pub use tutti_api::{INSECURE_WARNING, KeyKind};

@@ -158,7 +158,8 @@ impl Manifest {
         changed.map(|(old, new)| format!("{new} in place of {old}")).collect()
     }
 
-    pub(crate) fn to_json(&self) -> Vec<u8> {
+    /// The bytes of its file.
+    pub fn to_json(&self) -> Vec<u8> {
         let file = File { format: FORMAT, digest: self.digest(), manifest: self.clone() };
         serde_json::to_vec_pretty(&file).expect("a manifest is plain data")
     }

@@ -94,6 +94,12 @@ impl SliceFiles {
         result
     }
 
+    /// The copy of the file with this hash, unchecked.
+    pub async fn own_file(&self, hash: Hash) -> Option<Bytes> {
+        let path = self.path(hash);
+        folder::on_own_thread(move || fs::read(path)).await.ok().map(Bytes::from)
+    }
+
     fn path(&self, hash: Hash) -> PathBuf {
         self.dir.join(hash.to_string())
     }

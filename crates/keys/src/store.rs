@@ -1,10 +1,11 @@
 //! Where keys are kept: a folder, an HTTP server or an S3 bucket, or several of them that hold the same files.
 
 use std::path::Path;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use object_store::PutMode;
 use tracing::warn;
 
@@ -12,8 +13,8 @@ use crate::location::refuse_user_info;
 use crate::mirrors::{self, Download, Mirror};
 use crate::{Error, Hash, Manifest, folder, manifest, upload};
 
-/// Anything larger is a slice's key, and is streamed.
-const FILE_BYTES_MAX: usize = 2 << 30;
+/// The longest object that is read whole. Anything larger is a slice's key, and is streamed.
+pub const FILE_BYTES_MAX: usize = 2 << 30;
 /// The most that a node holds of an object whose length it does not know, before that has passed its hash.
 const UNCHECKED_BYTES_MAX: usize = 64 << 20;
 const VERIFYING_KEY_BYTES_MAX: usize = 64 << 10;
@@ -29,6 +30,9 @@ static OWN_COPY_THREADS: LazyLock<folder::Readers> = LazyLock::new(folder::Reade
 pub const FIRST_KEYS: &str = "first";
 const NAME_BYTES_MAX: usize = 64;
 
+/// Gives a set's manifest or one of its objects, by its digest, from somewhere outside the store. It need not check it.
+pub type Lender = Arc<dyn Fn(Hash) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>;
+
 /// A place for one set of keys.
 #[derive(Clone)]
 pub struct KeyStore {
@@ -37,6 +41,7 @@ pub struct KeyStore {
     mirrors: Vec<Mirror>,
     /// This node's own copy of the few files that it needs to start.
     own_copy: Option<Mirror>,
+    lender: Option<Lender>,
 }
 
 impl KeyStore {
@@ -49,7 +54,7 @@ impl KeyStore {
         if mirrors.len() > MIRRORS_MAX {
             return Err(Error::Location { location: location.into(), reason: format!("over {MIRRORS_MAX} mirrors") });
         }
-        Ok(KeyStore { location: location.into(), mirrors, own_copy: None })
+        Ok(KeyStore { location: location.into(), mirrors, own_copy: None, lender: None })
     }
 
     /// Keeps a copy of the manifest and of each [shared object](KeyStore::shared_object) under a node's `data_dir`, so
@@ -57,6 +62,11 @@ impl KeyStore {
     pub fn with_own_copy(self, data_dir: &Path) -> Result<Self, Error> {
         let folder = data_dir.join(format!("store-{:.16}", Hash::of(self.location.as_bytes())));
         Ok(KeyStore { own_copy: Some(Mirror::open(&folder.to_string_lossy())?), ..self })
+    }
+
+    /// Asks `lender` for a manifest with a known digest, or a whole object, that no mirror gives.
+    pub fn with_lender(self, lender: Lender) -> Self {
+        KeyStore { lender: Some(lender), ..self }
     }
 
     /// The store of the set of keys with this name, on the same mirrors.
@@ -75,6 +85,7 @@ impl KeyStore {
             location: locations(&mirrors),
             mirrors,
             own_copy: self.own_copy.as_ref().map(inside).transpose()?,
+            lender: None,
         })
     }
 
@@ -87,7 +98,7 @@ impl KeyStore {
     /// One store with the mirrors of all these, for an object that each of them has. There must be at least one.
     pub(crate) fn union<'a>(stores: impl IntoIterator<Item = &'a KeyStore>) -> Self {
         let mirrors = Vec::from_iter(stores.into_iter().flat_map(|store| store.mirrors.clone()));
-        KeyStore { location: locations(&mirrors), mirrors, own_copy: None }
+        KeyStore { location: locations(&mirrors), mirrors, own_copy: None, lender: None }
     }
 
     /// What [`KeyStore::open`] was given.
@@ -179,10 +190,20 @@ impl KeyStore {
         }
         let manifest = match self.own_manifest(manifest::FILE, is_wanted).await {
             Some(own) => own,
-            None => read_manifest(&self.mirrors, manifest::FILE, is_wanted).await?,
+            None => match read_manifest(&self.mirrors, manifest::FILE, is_wanted).await {
+                Ok(manifest) => manifest,
+                Err(error) => {
+                    let lent = self.borrow(digest).await.and_then(|json| Manifest::from_json(&json, "a loan").ok());
+                    lent.filter(is_wanted).ok_or(error)?
+                }
+            },
         };
         self.keep(&own_name, || manifest.to_json().into()).await;
         Ok(manifest)
+    }
+
+    async fn borrow(&self, digest: Hash) -> Option<Bytes> {
+        self.lender.as_ref()?(digest).await
     }
 
     async fn own_manifest(&self, name: &str, is_wanted: impl Fn(&Manifest) -> bool) -> Option<Manifest> {
@@ -213,6 +234,20 @@ impl KeyStore {
 
     /// A whole object, checked. A long one is read twice: for its length, and then for its bytes.
     pub async fn object(&self, hash: Hash) -> Result<Bytes, Error> {
+        match self.object_in_mirrors(hash).await {
+            Err(error) => self.borrow(hash).await.filter(|bytes| Hash::of(bytes) == hash).ok_or(error),
+            found => found,
+        }
+    }
+
+    /// An object, checked, if it is in the node's own copy.
+    pub async fn own_object(&self, hash: Hash) -> Option<Bytes> {
+        let copy = self.own_copy.clone()?;
+        let copy = KeyStore { location: copy.location.clone(), mirrors: vec![copy], own_copy: None, lender: None };
+        copy.object_in_mirrors(hash).await.ok()
+    }
+
+    async fn object_in_mirrors(&self, hash: Hash) -> Result<Bytes, Error> {
         match self.read_object(hash, FILE_BYTES_MAX, |download| checked(download, hash, UNCHECKED_BYTES_MAX)).await? {
             Checked::Held(bytes) => Ok(bytes),
             Checked::TooLong(length) => self.object_within(hash, length).await,
@@ -230,11 +265,8 @@ impl KeyStore {
 
     /// [`KeyStore::object`], for one that belongs to no slice. It comes from the node's own copy if it can.
     pub(crate) async fn shared_object(&self, hash: Hash) -> Result<Bytes, Error> {
-        if let Some(copy) = &self.own_copy {
-            let copy = KeyStore { location: copy.location.clone(), mirrors: vec![copy.clone()], own_copy: None };
-            if let Ok(bytes) = copy.object(hash).await {
-                return Ok(bytes);
-            }
+        if let Some(bytes) = self.own_object(hash).await {
+            return Ok(bytes);
         }
         let bytes = self.object(hash).await?;
         self.keep(&object_name(hash), || bytes.clone()).await;

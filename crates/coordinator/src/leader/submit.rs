@@ -105,8 +105,11 @@ impl Leader {
 impl Attempt<'_> {
     async fn run(&self) -> Result<Accepted, NotSaved> {
         let Attempt { leader, upload, job, sets, key_set, .. } = *self;
-        let keys = leader.context.keyring.open_soon(&sets[key_set]).await;
-        if keys.is_err() {
+        let keyring = &leader.context.keyring;
+        // Only a loan that has been tried and has failed is worth a change of leader.
+        let tries_a_loan = !matches!(keyring.get(&sets[key_set]), Some(Ok(_))) && keyring.has_lender(&sets[key_set]);
+        let keys = keyring.open_soon(&sets[key_set]).await;
+        if keys.is_err() && tries_a_loan {
             self.suggest_handover();
         }
         let keys = keys.map_err(|error| NotSaved::Refused(error.into()))?;

@@ -31,7 +31,7 @@ impl<'a> Queue<'a> {
         Queue::named(cluster, name)
     }
 
-    fn named(cluster: &'a Cluster, name: &'a str) -> Self {
+    pub fn named(cluster: &'a Cluster, name: &'a str) -> Self {
         Queue { cluster, name, client: cluster.client.clone().for_queue(name) }
     }
 
@@ -226,7 +226,7 @@ async fn a_queue_whose_keys_are_missing_holds_up_no_other() {
 }
 
 #[tokio::test]
-async fn a_leader_that_cannot_open_a_queues_keys_says_so_and_gives_way_to_one_that_can() {
+async fn a_leader_that_cannot_open_a_queues_keys_says_so_and_gets_them_from_a_standby() {
     let mut cluster = Cluster::start(&format!("{TINY} --workers 1 --coordinators 3")).await;
     let ink = Queue::add(&cluster, "ink", "--circuit random --curve bn254 --rows-log2 8 --slices 2", "--force");
     ink.prove(1).await;
@@ -268,11 +268,7 @@ const WITHOUT_KEYS: [&str; 2] = ["coordinator-0", "coordinator-2"];
 /// Stops the coordinators, and takes the keys of `ink` from the key store. Two start again with empty disks, so only the
 /// third has a copy of those keys.
 async fn restart_without_keys(cluster: &mut Cluster, spoil: impl Fn(&std::path::Path)) {
-    eventually("the third has opened the keys", async || {
-        let metrics = cluster.request("coordinator-1", "GET", "/metrics").send().await.unwrap().text().await.unwrap();
-        metrics.contains("tutti_key_sets_unopened{queue=\"ink\"} 0")
-    })
-    .await;
+    eventually("the third has opened the keys", async || has_opened_ink(cluster, "coordinator-1").await).await;
     cluster.end_all("coordinator").await;
     std::fs::rename(cluster.dir().join("keys/ink"), cluster.dir().join("hidden")).unwrap();
     spoil(&cluster.dir().join("keys/ink"));
@@ -280,6 +276,11 @@ async fn restart_without_keys(cluster: &mut Cluster, spoil: impl Fn(&std::path::
         cluster.wipe(name);
         cluster.restart(name, &[]);
     }
+}
+
+async fn has_opened_ink(cluster: &Cluster, name: &str) -> bool {
+    let metrics = cluster.request(name, "GET", "/metrics").send().await.unwrap().text().await.unwrap();
+    metrics.contains("tutti_key_sets_unopened{queue=\"ink\"} 0")
 }
 
 async fn has_given_way_after_an_upload(cluster: &Cluster, batch: &Bytes) -> bool {
@@ -296,9 +297,29 @@ async fn one_queues_missing_folder_does_not_change_the_leader_of_a_busy_one() {
 }
 
 #[tokio::test]
-async fn a_leader_whose_folder_stays_missing_gives_way_though_another_queue_is_busy() {
+async fn a_leader_whose_folder_stays_missing_borrows_the_keys_and_keeps_its_seat() {
     let (mut cluster, batch) = busy_cluster_without_keys(|_| ()).await;
     cluster.restart("coordinator-1", &[]); // It has its own copy of the keys.
+    eventually("the leader takes a batch", async || {
+        assert!(!has_given_way_after_an_upload(&cluster, &batch).await);
+        Queue::named(&cluster, "ink").client.batch(1).await.is_ok()
+    })
+    .await;
+    for name in WITHOUT_KEYS {
+        eventually("it has the keys", async || has_opened_ink(&cluster, name).await).await;
+    }
+}
+
+#[tokio::test]
+async fn a_leader_that_cannot_borrow_its_keys_gives_way_though_another_queue_is_busy() {
+    let (mut cluster, batch) = busy_cluster_without_keys(|_| ()).await;
+    // The third gets a store of its own, and a file where it would keep its copy.
+    let store = cluster.dir().join("other-store");
+    succeeds(Command::new("cp").arg("-r").arg(cluster.dir().join("keys")).arg(&store));
+    std::fs::rename(cluster.dir().join("hidden"), store.join("ink")).unwrap();
+    let copy = format!("store-{:.16}", tutti_keys::Hash::of(store.to_str().unwrap().as_bytes()));
+    std::fs::write(cluster.data_dir("coordinator-1").join(copy), "").unwrap();
+    cluster.restart("coordinator-1", &[format!("--keys={}", store.display())]);
     eventually("a leader gives way", async || has_given_way_after_an_upload(&cluster, &batch).await).await;
 }
 
