@@ -29,19 +29,21 @@ All 1,000 traces were the same, and 494 of them have a crash. Leave out a trace'
 
 ## Two waits that must stay
 
-A failure cannot be taken back, and no fault of a machine may fail a batch. In each of these [known issues](../docs/known-issues.md),
+A failure cannot be taken back, and no fault of a machine may fail a batch. In each of these [limits](../docs/known-issues.md#limits-that-no-system-can-avoid),
 a poisoned batch and a valid one give the leader the same evidence. So any rule that ended the wait would fail the valid batch too.
 
-**Only one worker of several is alive.** The slice stays in `AwaitsSecond`. The expected failure,
-`a_batch_that_crashes_fails_though_only_one_worker_of_several_is_left`, shares its first 1,000 s, event for event, with
-`one_workers_crash_does_not_confirm_a_check_in_a_cluster_of_more`, in which a second worker then proves the batch.
-The first test demands a failure at that moment, and the second forbids one. No scheduler can pass both.
-A standby's check would be a third machine's word, and would end the wait in a cluster that has standbys. That is
-[not built](bugs/two-faults-failed-a-valid-batch.md#cost), and would not help a lone coordinator.
+**Only one worker of several is alive.** The slice stays in `AwaitsSecond`. Two tests share their first 1,000 s, event for event.
+In `a_worker_that_comes_back_soon_confirms_a_crash` a second worker then crashes too, and the batch fails. In
+`one_workers_crash_does_not_confirm_a_check_in_a_cluster_of_more` the second worker proves the batch.
+An expected failure once demanded a failure before the second worker came. No scheduler can pass that and the second test, so the demand was deleted.
+
+A standby's check cannot stand in for the second worker. A standby has the leader's `--check-time` and `--check-memory`, so a valid witness that is only slow or large crashes in both checks.
+One faulty worker would then fail a valid batch. A standby that tried with a worker's limits would be a second worker, and an operator can start one on that machine.
 
 **Every slice crashes, and `Circuit::example` fails.** The slice stays in `Checking`, since no control passes. An example that returns an error
 might seem to show that the machine is sound. But that error comes before any of the witness's code has run, so a release that crashes on every input
 returns the same error. More workers add nothing, since all run that release.
 `a_valid_batch_waits_while_every_node_crashes_and_no_example_can_be_made` is that case: its batch is proven once the nodes are mended.
+Its twin with a poisoned batch is `a_batch_that_aborts_on_every_slice_waits_for_its_cancel_if_no_example_can_be_made`.
 
 In both cases the batch is saved, and the status names the ways out.

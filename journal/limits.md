@@ -57,4 +57,5 @@ An independent review checked each of the seventeen limits against its argument.
 
 - [A log whose last records are zeroed](bugs/log-lost-its-last-writes.md) is the log of a member that lost power before it synced them.
 - [A valid batch that crashes the circuit's code](bugs/refused-memory-confirmed-a-crash.md#fix) runs just as an invalid batch that meets the same bug does.
+- [Two waits on a crashing batch](inquiry.md#two-waits-that-must-stay) have the evidence that a valid batch gives on faulty machines.
 - [The limits of a recovery](etcd-ledger/limits-of-recovery.md) have a page of their own.

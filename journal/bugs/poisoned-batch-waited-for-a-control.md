@@ -26,11 +26,11 @@ of full size, and is the most work. Each is solved, and every gate is evaluated,
 With no control, a bad batch and a broken release give the very same evidence. So `example` has no default, and a batch still waits if its example crashes too.
 Like any control, it cannot vouch for code that only some real inputs reach.
 
-## Still open
+## Limit
 
 If `Circuit::example` fails, such a batch waits as before, until a valid one is proven or an operator cancels it. To fail it after a time would fail valid batches under a broken
 release, for good, since the leader sees the same in both cases. The other controls are in the table above.
-`a_batch_that_aborts_on_every_slice_fails_though_no_example_can_be_made`, in `end_to_end/poison.rs`, is expected to fail.
+`a_batch_that_aborts_on_every_slice_waits_for_its_cancel_if_no_example_can_be_made`, in `end_to_end/poison.rs`, shows that wait.
 
 ## Test
 

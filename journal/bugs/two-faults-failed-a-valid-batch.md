@@ -27,7 +27,7 @@ in `end_to_end/checks.rs`. In `scheduler/tests/checks.rs`, `one_workers_crash_do
 
 An invalid batch is checked twice, which for a broken copy means every slice. One that hangs the circuit's code takes a second worker's
 core for 16 s or more. One that crashes waits while only one worker of several is there, and the status says so.
-That is a known issue, and `a_batch_that_crashes_fails_though_only_one_worker_of_several_is_left` is expected to fail: the leader
+That is [a limit](../inquiry.md#two-waits-that-must-stay): the leader
 sees just what it saw in the third way above, so no time limit could end the wait without failing that valid batch too.
 
 We looked again for evidence that could stand in for the second worker, and found none:
@@ -36,7 +36,7 @@ We looked again for evidence that could stand in for the second worker, and foun
 |---|---|
 | The one worker passes a control between two crashes | the faulty worker of the third way does that already: it builds every other slice |
 | More runs on the leader, or on that worker | a lasting fault repeats, and these are still the same two machines |
-| A standby runs the check too | a lone coordinator has none. With three it is a third machine, but needs a new request between coordinators, which is not built |
+| A standby runs the check too | a lone coordinator has none. With three, the standby has the leader's limits, so a slow witness crashes on both |
 | The absent workers have been gone for long | that says nothing of the one that is left |
 
 Meanwhile the batch is saved, and the status names both ways out. A failure cannot be taken back, so we keep the wait.

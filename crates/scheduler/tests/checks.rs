@@ -135,13 +135,6 @@ fn a_worker_that_comes_back_soon_confirms_a_crash() {
     assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Crashed("it crashed".into()))]);
 }
 
-#[test]
-#[should_panic(expected = "known issue: a crash waits for a second worker")]
-fn a_batch_that_crashes_fails_though_only_one_worker_of_several_is_left() {
-    let outcomes = crashing_on_the_only_worker_that_is_there().outcomes;
-    assert!(matches!(outcomes[..], [Outcome::Failure(_)]), "known issue: a crash waits for a second worker");
-}
-
 /// A cluster's only worker has crashed on slice 1 with ample time, and is replaced. Then the check crashes too.
 fn after_the_lone_worker_is_replaced(has_overlap: bool) -> Fleet {
     let mut fleet = Fleet::new(2, 1, JOB);

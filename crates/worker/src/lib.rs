@@ -46,6 +46,7 @@ mod crew;
 mod fault;
 mod fetcher;
 mod key_thread;
+mod layouts;
 mod ledgers;
 mod loaded;
 mod memory;

@@ -10,13 +10,14 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use rayon::ThreadPool;
 use tracing::{error, warn};
-use tutti_circuit::{Circuit, Footprint, Shape};
+use tutti_circuit::{Footprint, Shape};
 use tutti_executor::{Failure, Limits, Witnesses};
 use tutti_keys::{CurveName, KeySet, NamedCurve};
 use tutti_protocol::{KeyId, RunId, SliceId, TaskTable};
 use tutti_prover::{Bls12_381, Bn254, Prover, SliceKey, SliceRun, Task};
 use tutti_scheduler::TaskResult;
 
+use crate::layouts::{LayoutWatch, Watched};
 use crate::residence::{self, Worth};
 use crate::shared::Work;
 use crate::{Worker, memory};
@@ -46,15 +47,21 @@ pub(crate) trait SetProver: Send + Sync {
 
 /// Builds and checks a set's circuit, on the ambient pool. If there is room, the set stays resident, with an executor from each of
 /// the threads of that `pool`.
-pub(crate) fn open(worker: &Worker, keys: Arc<KeySet>, pool: Arc<ThreadPool>) -> anyhow::Result<Box<dyn SetProver>> {
+pub(crate) fn open(
+    worker: &Worker,
+    keys: Arc<KeySet>,
+    watch: Arc<LayoutWatch>,
+    pool: Arc<ThreadPool>,
+) -> anyhow::Result<Box<dyn SetProver>> {
     Ok(match keys.manifest.curve {
-        CurveName::Bn254 => Box::new(ProverOn::<Bn254>::open(worker, keys, pool)?),
-        CurveName::Bls12_381 => Box::new(ProverOn::<Bls12_381>::open(worker, keys, pool)?),
+        CurveName::Bn254 => Box::new(ProverOn::<Bn254>::open(worker, keys, watch, pool)?),
+        CurveName::Bls12_381 => Box::new(ProverOn::<Bls12_381>::open(worker, keys, watch, pool)?),
     })
 }
 
 struct ProverOn<C: NamedCurve> {
     keys: Arc<KeySet>,
+    watch: Arc<LayoutWatch>,
     shape: Shape,
     footprint: Footprint,
     /// The most that the other sets may keep while this one has runs.
@@ -80,14 +87,9 @@ struct RunState<C: NamedCurve> {
 }
 
 impl<C: NamedCurve> Resident<C> {
-    fn new(
-        worker: &Worker,
-        keys: &KeySet,
-        circuit: Arc<dyn Circuit<C::Scalar>>,
-        starters: Option<Arc<ThreadPool>>,
-    ) -> Self {
+    fn new(worker: &Worker, keys: &KeySet, circuit: Watched<C::Scalar>, starters: Option<Arc<ThreadPool>>) -> Self {
         let witnesses = Witnesses::new(keys.clone(), worker.budget.clone());
-        Resident { prover: Prover::new(circuit, &worker.budget), witnesses, _starters: starters }
+        Resident { prover: Prover::new(Arc::new(circuit), &worker.budget), witnesses, _starters: starters }
     }
 
     fn note_kept_bytes(&self) {
@@ -96,14 +98,20 @@ impl<C: NamedCurve> Resident<C> {
 }
 
 impl<C: NamedCurve> ProverOn<C> {
-    fn open(worker: &Worker, keys: Arc<KeySet>, pool: Arc<ThreadPool>) -> anyhow::Result<Self> {
+    fn open(
+        worker: &Worker,
+        keys: Arc<KeySet>,
+        watch: Arc<LayoutWatch>,
+        pool: Arc<ThreadPool>,
+    ) -> anyhow::Result<Self> {
         // The memory is checked first, since checking the circuit builds gates that may not fit.
         let unchecked = keys.circuit::<C>(&*worker.catalog)?;
         let (shape, footprint) = (unchecked.shape(), unchecked.footprint());
         memory::runs_before_slack::<C>(&shape, footprint, worker.threads, worker.memory_mib)?;
         let least_mib = *memory::useful_mib::<C>(&shape, footprint, 1, worker.threads).start();
         let others_bytes_max = residence::others_bytes_max(worker, least_mib);
-        let resident = Resident::new(worker, &keys, keys.check::<C>(unchecked)?, Some(pool));
+        let circuit = Watched { circuit: keys.check::<C>(unchecked)?, watch: watch.clone() };
+        let resident = Resident::new(worker, &keys, circuit, Some(pool));
         // A set that no batch has needed yet pushes no other out.
         let has_room = resident.prover.bytes_of_others() <= others_bytes_max;
         if has_room {
@@ -113,7 +121,7 @@ impl<C: NamedCurve> ProverOn<C> {
             worker.crowding.set(true);
         }
         let (resident, entering, worth) = (has_room.then(|| Arc::new(resident)).into(), ().into(), Mutex::default());
-        Ok(ProverOn { keys, shape, footprint, others_bytes_max, resident, entering, worth })
+        Ok(ProverOn { keys, watch, shape, footprint, others_bytes_max, resident, entering, worth })
     }
 
     fn if_resident(&self) -> Option<Arc<Resident<C>>> {
@@ -129,6 +137,7 @@ impl<C: NamedCurve> ProverOn<C> {
             None => {
                 let circuit = catch_unwind(AssertUnwindSafe(|| self.keys.circuit::<C>(&*worker.catalog)));
                 let circuit = circuit.map_err(|_| anyhow!("the circuit's code panicked; see the log"))??;
+                let circuit = Watched { circuit, watch: self.watch.clone() };
                 let resident = Arc::new(Resident::new(worker, &self.keys, circuit, None));
                 self.resident.lock().insert(resident).clone()
             }

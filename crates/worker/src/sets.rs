@@ -17,6 +17,7 @@ use tutti_keys::{AssetCache, Hash, INSECURE_WARNING, KeySet, KeyStore};
 use tutti_net::{Starts, keep_running};
 use tutti_protocol::{NamedKeys, SliceId, SrsId};
 
+use crate::layouts::LayoutWatch;
 use crate::pools::{new_pool, run_on};
 use crate::prover::{self, SetProver};
 use crate::{RETRY_PAUSE, Worker, fetcher};
@@ -137,14 +138,15 @@ fn open_store(worker: &Worker, named: &NamedKeys) -> Result<KeyStore, tutti_keys
 
 /// Opens a set, and opens it again whenever the worker has been unable to prove with it.
 async fn keep_open(worker: Arc<Worker>, named: NamedKeys, folders: Folders) {
-    let mut pause = RETRY_PAUSE;
+    let (mut pause, watch) = (RETRY_PAUSE, Arc::new(LayoutWatch::default()));
     loop {
-        match open_and_serve(&worker, &named, &folders).await {
+        match open_and_serve(&worker, &named, &folders, &watch).await {
             Ok(()) => pause = RETRY_PAUSE,
             Err(error) => report_unable(&worker, &named, format!("{error:#}")),
         }
         worker.open_sets.lock().remove(&named.id());
         tokio::time::sleep(pause).await;
+        watch.until_none_is_overdue().await;
         pause = RETRY_PAUSE_MAX.min(2 * pause);
     }
 }
@@ -165,7 +167,12 @@ fn report_unable(worker: &Worker, named: &NamedKeys, reason: String) {
 }
 
 /// Opens a set, and returns once the agenda has closed it.
-async fn open_and_serve(worker: &Arc<Worker>, named: &NamedKeys, folders: &Folders) -> Result<()> {
+async fn open_and_serve(
+    worker: &Arc<Worker>,
+    named: &NamedKeys,
+    folders: &Folders,
+    watch: &Arc<LayoutWatch>,
+) -> Result<()> {
     let store = folders.lock().clone();
     let keys = KeySet::open_with_digest(store, Hash(named.manifest)).await?;
     if keys.manifest.is_insecure() {
@@ -180,7 +187,7 @@ async fn open_and_serve(worker: &Arc<Worker>, named: &NamedKeys, folders: &Folde
         fetch_assets(&assets, &held).map(|()| (Arc::new(keys), assets))
     };
     let (keys, assets) = run_on(&new_pool("keys", 1, worker.options.nice)?, open_assets).await?;
-    let prover = OPENINGS.turn().await.run(open_prover(worker.clone(), keys.clone())).await?;
+    let prover = OPENINGS.turn().await.run(open_prover(worker.clone(), keys.clone(), watch.clone())).await?;
     let set = Arc::new(OpenSet { named: named.clone(), keys, folders: folders.clone(), assets, prover });
     let (id, runs_max) = (set.named.id(), set.prover.runs_max(worker));
     info!(keys = set.named.name, runs_max, "ready to prove");
@@ -199,11 +206,11 @@ async fn open_and_serve(worker: &Arc<Worker>, named: &NamedKeys, folders: &Folde
     }
 }
 
-async fn open_prover(worker: Arc<Worker>, keys: Arc<KeySet>) -> Result<Box<dyn SetProver>> {
+async fn open_prover(worker: Arc<Worker>, keys: Arc<KeySet>, watch: Arc<LayoutWatch>) -> Result<Box<dyn SetProver>> {
     let pool = Arc::new(new_pool("keys", worker.threads, worker.options.nice)?);
     let for_executors = pool.clone();
     let open = move || {
-        let opened = catch_unwind(AssertUnwindSafe(|| prover::open(&worker, keys, for_executors)));
+        let opened = catch_unwind(AssertUnwindSafe(|| prover::open(&worker, keys, watch, for_executors)));
         tutti_kernels::release_free_heap();
         opened
     };

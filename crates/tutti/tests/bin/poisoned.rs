@@ -14,7 +14,7 @@
 //! letter from the end of that file, while there are any. Each split does so from the file `split-script` in the current
 //! folder. With `POISON_NO_EXAMPLE`, its circuits fail to make their example.
 //! With a file `expects-slow` in the working folder, they say that every witness is slow, and with `broken-layout` each layout panics.
-//! With `endless-layout` no layout ends.
+//! With `endless-layout`, no layout ends in a circuit of four slices.
 //! With `POISON_SMALL_MACHINE`, a batch that eats memory is killed at once.
 
 use std::fs::File;
@@ -131,7 +131,7 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
 
     fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable> {
         assert!(!Path::new("broken-layout").exists(), "the layout is broken");
-        while Path::new("endless-layout").exists() {
+        while Path::new("endless-layout").exists() && self.shape().active == 4 {
             std::thread::sleep(Duration::from_millis(100));
         }
         self.0.layout(slice)

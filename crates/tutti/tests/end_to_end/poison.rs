@@ -5,6 +5,7 @@ use rustix::process::Signal;
 use tutti_client::State;
 
 use crate::circom::compiler;
+use crate::queues::Queue;
 use crate::support::*;
 
 const FLAGS: &str = "--circuit random --slices 4 --rows-log2 8 --workers 8 \
@@ -102,21 +103,25 @@ async fn a_layout_that_panics_stops_no_worker() {
     cluster.prove(1).await;
 }
 
-/// The worker has memory for two slices of the four, so it must lay some out for each batch.
+/// The worker has one thread, and memory for two slices of the four, so it must lay some out for each batch.
 #[tokio::test]
-#[should_panic(expected = "known issue: an endless layout hangs its worker")]
 async fn a_layout_that_never_ends_hangs_no_worker() {
     let mut cluster = Cluster::start_poisoned(&format!("{TINY} --workers 1")).await;
+    let ink = Queue::add(&cluster, "ink", "--circuit random --curve bn254 --rows-log2 8 --slices 2", "--force");
+    ink.prove(1).await;
     cluster.end("worker-0", Signal::KILL).await;
     cluster.restart("worker-0", &["--memory=38".into(), "--threads=1".into()]);
     cluster.prove(1).await;
-    std::fs::write(cluster.dir().join("endless-layout"), "").unwrap();
-    cluster.submit(2).await;
-    eventually("the status names the layout", async || {
-        assert!(!cluster.has_problem("hung").await, "known issue: an endless layout hangs its worker");
-        cluster.has_problem("layout").await
-    })
-    .await;
+    let switch = cluster.dir().join("endless-layout");
+    std::fs::write(&switch, "").unwrap();
+    let id = cluster.submit(2).await;
+    eventually("the status names the layout", async || cluster.has_problem("layout").await).await;
+
+    Queue::named(&cluster, "ink").prove(2).await;
+    assert!(!cluster.client.batch(id).await.unwrap().state.is_final());
+    std::fs::remove_file(switch).unwrap();
+    cluster.proof(id).await;
+    every_worker_is_back(&cluster).await;
 }
 
 #[tokio::test]
@@ -149,12 +154,14 @@ async fn a_batch_that_aborts_on_every_slice_waits_for_a_control_and_fails() {
     every_worker_is_back(&cluster).await;
 }
 
+/// A valid batch under a broken release gives the leader the same evidence: journal/inquiry.md.
 #[tokio::test]
-#[should_panic(expected = "known issue: with no example, a poisoned batch waits")]
-async fn a_batch_that_aborts_on_every_slice_fails_though_no_example_can_be_made() {
+async fn a_batch_that_aborts_on_every_slice_waits_for_its_cancel_if_no_example_can_be_made() {
     let cluster = start_without_example(&format!("{TINY} --workers 1")).await;
     let id = cluster.submit_poisoned(1, Poison::Abort, u8::MAX).await;
-    assert!(fails_with_no_other_batch(&cluster, id).await, "known issue: with no example, a poisoned batch waits");
+    assert!(!fails_with_no_other_batch(&cluster, id).await, "a batch has failed with no control");
+    cluster.client.cancel(id).await.unwrap();
+    cluster.prove(2).await;
 }
 
 /// Waits until a batch has failed, or the status asks for a control, and says whether it has failed.
