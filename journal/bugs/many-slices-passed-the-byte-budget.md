@@ -41,3 +41,14 @@ A second wrong commitment may take one more replay of kept replies to trace. A w
 It has 256 slices, whose floor is 94 KB. Only a verifier that needs no values of each slice could pass it. For 128 slices the budget leaves 144 bytes a slice above the floor, and about 257 are sent.
 By count, 176 of those are the 17 reports, 20 the sums, and the rest mostly TLS. One frame for a run of reports, with three bytes for each and every tag sent once, would still take about 107, and so about 70 KB in all.
 To fit, a worker would have to stop reporting the tasks that have no reply of their own, by which the leader balances and detects hangs. Neither was built.
+
+The case's last worker, on BLS12-381, in one run for each count of slices. The bound is 65,536 bytes.
+
+| Slices | Sent | The floor, at 368 a slice | Sent over the floor |
+|---|---|---|---|
+| 64 | 40,044 | 23,552 | 1.70 |
+| 128 | 81,178 | 47,104 | 1.72 |
+| 256 | 158,278 | **94,208** | 1.68 |
+
+The floor is `[z_i]`, `p_i` and nine values: 48 + 10 × 32 bytes. `Hy` is a quotient of products of polynomials through those values, so no sum over a worker's slices can stand for them.
+Even the values alone are 81,920 bytes for 256 slices. Only a worker that holds every slice could work `Hy` out itself. That worker would need the leader's masks and a second combiner, and two workers with half each could not do it.

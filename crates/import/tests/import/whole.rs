@@ -238,6 +238,16 @@ async fn a_backup_from_before_queues_becomes_the_queue_default() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: a waiting batch stops the import")]
+async fn a_backup_from_before_queues_is_imported_though_a_batch_waits() {
+    let fixture = Fixture::named("12fda12-backup.tar.xz");
+    if let Err(refusal) = fixture.import(&["waiting-backup"]).await {
+        assert_says(refusal.to_string(), "batch 4 has no outcome");
+        panic!("known issue: a waiting batch stops the import");
+    }
+}
+
+#[tokio::test]
 async fn a_filed_proof_takes_the_place_of_a_placeholder() {
     let fixture = Fixture::of("embedded-archived");
     let reason = "the ledger was restored from a backup that does not hold this batch; submit it again";
