@@ -73,7 +73,7 @@ impl Authority {
 
     /// A new self-signed certificate, which may sign for nodes but not for other authorities.
     pub(super) fn generate(self, expires: OffsetDateTime) -> Result<Issued, Error> {
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         let mut params = self.params();
         params.not_after = expires;
         Ok(Issued { certificate: params.self_signed(&key)?.pem(), key: key.serialize_pem() })
@@ -108,6 +108,12 @@ impl Authority {
         };
         authority_params(name)
     }
+}
+
+/// A new key on P-256. The library's default is P-384, which costs each end of a handshake milliseconds, and a burst of uploads
+/// brings hundreds of handshakes: journal/many-queues.md. Older keys on that curve still work.
+pub(super) fn new_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }
 
 /// What an authority's own certificate says.
@@ -146,7 +152,7 @@ impl Signer {
 
     fn sign(&self, mut params: CertificateParams) -> Result<Issued, Error> {
         params.not_after = self.expires;
-        let key = KeyPair::generate()?;
+        let key = new_key()?;
         Ok(Issued { certificate: params.signed_by(&key, &self.issuer)?.pem(), key: key.serialize_pem() })
     }
 }
@@ -161,5 +167,20 @@ impl Issued {
     /// Writes both in one file, so that they are replaced together.
     pub(super) fn save_as(&self, file: &Path) -> Result<(), Error> {
         write_private(file, &format!("{}{}", self.certificate, self.key))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_keys_are_on_the_quick_curve_even_under_an_older_authority() {
+        let expires = OffsetDateTime::now_utc();
+        let older = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P384_SHA384).unwrap();
+        let signer = Signer { expires, issuer: Issuer::new(Authority::Nodes.params(), older) };
+        for issued in [Authority::Nodes.generate(expires), signer.certify_worker("w")] {
+            assert_eq!(KeyPair::from_pem(&issued.unwrap().key).unwrap().algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+        }
     }
 }

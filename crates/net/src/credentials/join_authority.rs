@@ -10,7 +10,7 @@ use rcgen::{CertifiedIssuer, DnType, KeyPair, PublicKeyData, SignatureAlgorithm}
 use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
 
-use super::authority::{authority_params, worker_params};
+use super::authority::{authority_params, new_key, worker_params};
 use super::error::Error;
 
 /// How long a joined worker's certificate opens new links. A link that is open outlasts its certificate.
@@ -20,7 +20,7 @@ pub(crate) struct JoinAuthority(CertifiedIssuer<'static, KeyPair>);
 
 impl JoinAuthority {
     pub fn generate() -> Result<Self, Error> {
-        Ok(JoinAuthority(CertifiedIssuer::self_signed(authority_params("Tutti joined"), KeyPair::generate()?)?))
+        Ok(JoinAuthority(CertifiedIssuer::self_signed(authority_params("Tutti joined"), new_key()?)?))
     }
 
     /// The authority's own certificate, as PEM.
@@ -45,7 +45,7 @@ pub(crate) struct PublicKey(Vec<u8>);
 impl PublicKey {
     /// A new key: its public half, and its private half as PEM.
     pub fn generate() -> Result<(Self, String), Error> {
-        let key = KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let key = new_key()?;
         Ok((PublicKey(key.der_bytes().to_vec()), key.serialize_pem()))
     }
 }
