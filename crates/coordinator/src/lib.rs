@@ -64,6 +64,7 @@ mod keyring;
 mod leader;
 mod leader_contact;
 mod ledger_contact;
+mod ledger_threads;
 mod ledger_watch;
 mod lending;
 mod limits;
@@ -128,12 +129,17 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     let _lock = copies::lock_data_dir(&options.data_dir).await?;
     let disk = DiskGauge::start(options.data_dir.clone())?;
     let partials = Arc::default();
-    let ledger = copies::open_ledger(&options, &tls, Arc::clone(&partials))?;
+    let (ledger_threads, _ledger_threads_run) = ledger_threads::start()?;
+    let ledger = {
+        let _entered = ledger_threads.enter();
+        copies::open_ledger(&options, &tls, Arc::clone(&partials))?
+    };
 
     // The other coordinators may need this mirror, however long the rest of the start takes.
     let acceptor = Acceptor::new(&identity, credentials.admissions.clone())?;
     let (started_node, for_links) = watch::channel(None);
-    let _links = links::start(&options, acceptor.with_mirror(tls.server_config()), ledger.mirror(), for_links)?;
+    let acceptor = acceptor.with_mirror(tls.server_config());
+    let _links = links::start(&options, acceptor, (ledger.mirror(), ledger_threads), for_links)?;
 
     let keys = KeySet::open(KeyStore::open(&options.keys)?.with_own_copy(&options.data_dir)?).await?;
     if keys.manifest.kind() != tutti_api::KeyKind::Test {

@@ -1,6 +1,7 @@
 //! The port for nodes: workers' links, which outlive terms, requests that standbys forward, and calls to the mirror.
 //!
-//! Links are dealt out to the [`LinkThreads`]. Handshakes and forwarded uploads go to the daemon's other threads.
+//! Links are dealt out to the [`LinkThreads`]. Calls to the mirror go to the ledger's threads, and handshakes and forwarded
+//! uploads to the daemon's other threads.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
@@ -51,11 +52,14 @@ impl Served {
     }
 }
 
+/// A mirror, and the threads on which it answers.
+type Mirror = (Arc<dyn Endpoint>, Handle);
+
 /// Serves the port until the guard is dropped. The mirror answers at once, and any other caller waits for `served`.
 pub(crate) fn start(
     options: &Options,
     acceptor: Acceptor,
-    mirror: Arc<dyn Endpoint>,
+    mirror: Mirror,
     served: watch::Receiver<Option<Served>>,
 ) -> anyhow::Result<DropGuard> {
     let address = options.listen;
@@ -75,7 +79,7 @@ pub(crate) fn start(
 async fn serve(
     mut lobby: Lobby,
     acceptor: Acceptor,
-    mirror: Arc<dyn Endpoint>,
+    mirror: Mirror,
     served: watch::Receiver<Option<Served>>,
     threads: LinkThreads,
     other_threads: Handle,
@@ -89,7 +93,7 @@ async fn serve(
         }) else {
             continue;
         };
-        let (acceptor, mirror, mut served) = (acceptor.clone(), mirror.clone(), served.clone());
+        let (acceptor, (mirror, ledger_threads), mut served) = (acceptor.clone(), mirror.clone(), served.clone());
         let (links, threads) = (links.clone(), threads.clone());
         // The handshake runs on the other threads, and only an authenticated worker gets a task on these. In a flood
         // of connections, tasks would be made faster than one thread could end them.
@@ -98,7 +102,7 @@ async fn serve(
             match ticket.unless_evicted(acceptor.accept(stream)).await {
                 Some(Ok(Caller::Mirror(stream))) => {
                     ticket.leave();
-                    tutti_store::remote::serve(stream, mirror).await;
+                    ledger_threads.spawn(tutti_store::remote::serve(stream, mirror));
                 }
                 Some(Ok(Caller::Worker(hello, link, admission))) => {
                     let Some(Served { node, .. }) = started.await.flatten() else { return };
@@ -245,8 +249,35 @@ mod tests {
 
     use tokio::io::AsyncReadExt;
     use tokio::runtime::Builder;
+    use tutti_net::{Admissions, credentials};
+    use tutti_store::remote::{Remote, Tls};
 
     use super::*;
+
+    struct ThreadName;
+
+    #[async_trait::async_trait]
+    impl Endpoint for ThreadName {
+        async fn call(&self, _: bytes::Bytes) -> Result<bytes::Bytes, tutti_store::Fault> {
+            Ok(std::thread::current().name().unwrap_or_default().to_owned().into())
+        }
+    }
+
+    #[tokio::test]
+    async fn the_mirror_answers_on_threads_that_serve_no_client() {
+        let folder = tempfile::tempdir().unwrap();
+        let dir = &folder.path().join("credentials");
+        credentials::create(dir).unwrap();
+        let (tls, admissions) = (Tls::load(dir).unwrap(), Admissions::new(dir, watch::Sender::default().subscribe()));
+        let acceptor = Acceptor::new(&credentials::coordinator(dir).unwrap(), admissions).unwrap();
+        let listener = tutti_net::listen(([127, 0, 0, 1], 0).into()).unwrap();
+        let remote = Remote::new(listener.local_addr().unwrap().to_string(), tls.clone());
+        let ((ledger_threads, _run), (_node, served)) = (crate::ledger_threads::start().unwrap(), watch::channel(None));
+        let (acceptor, links) = (acceptor.with_mirror(tls.server_config()), LinkThreads([Handle::current()].into()));
+        let mirror: Mirror = (Arc::new(ThreadName), ledger_threads);
+        tokio::spawn(serve(Lobby::new(listener, 0), acceptor, mirror, served, links, Handle::current()));
+        assert_eq!(remote.call("heartbeat".into()).await.unwrap(), "ledger");
+    }
 
     /// There are more links than the runtime serves between two looks at its sockets.
     #[test]
