@@ -7,9 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture, Shared};
-use parking_lot::Mutex;
-use tokio::sync::oneshot;
-use tokio::task::{AbortHandle, JoinSet};
+use tokio::sync::{Mutex, oneshot};
+use tokio::task::{AbortHandle, JoinError, JoinSet};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::warn;
 use tutti_api::{Intake, Moment, Note, Timeline};
@@ -21,7 +20,7 @@ use tutti_scheduler::{Publication, Refusal};
 
 use crate::head_starts::HeadStart;
 use crate::keyring::OpenKeys;
-use crate::proof_system::Combine;
+use crate::proof_system::{Combine, compute};
 use crate::splitters::NotSplit;
 
 /// The most notes that a timeline keeps for each slice. A proof without faults has five.
@@ -63,7 +62,7 @@ pub(super) struct Loaded {
     seed: Seed,
     seed_checksum: Digest,
     /// Made at the end of round 1, since a batch is split before it has an id.
-    combiner: Mutex<Option<Combine>>,
+    combiner: Arc<Mutex<Option<Combine>>>,
     /// The digest of the public inputs that a second split of the body gives. `None` if the body was damaged by then.
     second_split: Shared<BoxFuture<'static, Option<Digest>>>,
     second_split_task: OnceLock<AbortOnDropHandle<Option<Digest>>>,
@@ -103,7 +102,7 @@ impl Loaded {
             batch,
             seed,
             seed_checksum: checksum(&seed),
-            combiner: Mutex::default(),
+            combiner: Arc::default(),
             second_split,
             second_split_task: OnceLock::new(),
         })
@@ -153,10 +152,15 @@ impl Loaded {
         self.second_split.clone().await == Some(tutti_records::digest(public_inputs.as_flattened()))
     }
 
-    /// Uses the batch's combiner. It blocks.
-    pub fn with_combiner<T>(&self, id: BatchId, work: impl FnOnce(&mut Combine) -> T) -> T {
-        let new = || self.keys.proof_system.clone().combiner(&self.batch, id, self.seed);
-        work(self.combiner.lock().get_or_insert_with(new))
+    /// Uses the batch's combiner. A batch takes one turn to compute at a time. It fails if `work` panics.
+    pub async fn with_combiner<T: Send + 'static>(
+        self: Arc<Self>,
+        id: BatchId,
+        work: impl FnOnce(&mut Combine) -> T + Send + 'static,
+    ) -> Result<T, JoinError> {
+        let mut combiner = self.combiner.clone().lock_owned().await;
+        let new = move || self.keys.proof_system.clone().combiner(&self.batch, id, self.seed);
+        compute(move || work(combiner.get_or_insert_with(new))).await
     }
 }
 
