@@ -82,6 +82,9 @@ pub struct Tuning {
     pub quiet_before_keys: Duration,
     /// A batch does not start while the more urgent ones of all queues have this many slices for each core of the fleet.
     pub slices_ahead_per_core: usize,
+    /// While more queues than this have batches, only ticks put the batches in order and plan them. Each pass looks at every
+    /// batch, so one for each event would make a burst cost the square of its size.
+    pub eager_queues_max: usize,
     /// How many of one queue's batches are proven at once. A worker that has done its part in the first goes on to the next.
     pub batches_at_once: usize,
     /// A proof is taken to last this many times as long as perfect balance would give, in the number of workers that
@@ -135,6 +138,7 @@ impl Default for Tuning {
             quiet_before_proving: Duration::from_millis(300),
             quiet_before_keys: Duration::from_secs(3),
             slices_ahead_per_core: 8,
+            eager_queues_max: 128,
             batches_at_once: 2,
             cadence_margin: 1.25,
             growth_time: Duration::from_secs(300),

@@ -5,7 +5,7 @@ use crate::common;
 use std::time::Duration;
 
 use tutti_protocol::JobId;
-use tutti_scheduler::{Action, Event, Note};
+use tutti_scheduler::{Action, Config, Event, Note, Outcome, Tuning};
 
 use crate::common::churn::Churn;
 use crate::common::fleet::{Fleet, right};
@@ -95,4 +95,29 @@ fn a_plan_that_overtakes_unread_reports_takes_no_task_from_a_worker() {
     assert!(!has_stand_in(&fleet), "a task has moved, though reports may lie unread");
     fleet.run(200 * MILLISECOND, |_, work| right(work));
     assert!(has_stand_in(&fleet), "the leader has caught up, and the worker is really late");
+}
+
+/// With no queue to spare, even one upload is such a crowd.
+#[test]
+fn a_crowd_of_seals_is_saved_at_once_and_planned_by_one_tick() {
+    for (eager_queues_max, waits_for_tick) in [(1, false), (0, true)] {
+        let config = Config { tuning: Tuning { eager_queues_max, ..Tuning::default() }, ..Config::new(2) };
+        let mut fleet = Fleet::with_config(2, config, JobId(1));
+        // A saved batch is loaded only once the scheduler has asked for that.
+        fleet.handle(Event::Tick);
+        if waits_for_tick {
+            fleet.handle(common::all_inputs(JobId(1), vec![Default::default(); 2]));
+        }
+        fleet.run(1000 * MILLISECOND, |_, work| right(work));
+        assert!(fleet.is_proven());
+
+        let forecasts = fleet.scheduler.forecasts_made();
+        common::upload(JobId(2), vec![Default::default(); 2]).into_iter().for_each(|event| fleet.handle(event));
+        assert!(fleet.actions.iter().any(|action| matches!(action, Action::Save { job: JobId(2) })));
+        assert_eq!(fleet.scheduler.forecasts_made() == forecasts, waits_for_tick);
+        assert!(fleet.scheduler.next_tick() < fleet.now + 10 * MILLISECOND);
+        fleet.handle(common::saved(2, common::record(JobId(2))));
+        fleet.run(1000 * MILLISECOND, |_, work| right(work));
+        assert!(matches!(fleet.outcomes[..], [Outcome::Proof(_), Outcome::Proof(_)]));
+    }
 }

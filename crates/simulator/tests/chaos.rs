@@ -83,6 +83,17 @@ fn several_queues_with_chains_whose_keys_and_settings_change() {
     assert!(failures.is_empty(), "`tutti-simulator replay SEED --rollups` shows each step of {failures:#?}");
 }
 
+/// A leader does so with hundreds of busy queues.
+#[test]
+fn leaders_that_leave_every_plan_to_a_tick() {
+    let scenario = |seed: u64| {
+        let mut scenario = [Scenario::rollups, Scenario::streams, Scenario::mayhem][seed as usize % 3](seed);
+        scenario.config.tuning.eager_queues_max = 0;
+        scenario
+    };
+    assert_eq!(failures((0..450).collect(), scenario), [""; 0]);
+}
+
 #[test]
 fn batches_that_are_sent_while_they_fill() {
     let failures = failures((0..900).chain([15851, 27152]).collect(), Scenario::streams);

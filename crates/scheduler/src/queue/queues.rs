@@ -51,6 +51,11 @@ impl Queues {
         self.busy.iter().map(|&place| &self.list[place]).filter(|queue| !queue.batches.is_empty())
     }
 
+    /// How many those are, with any that have lost their last batch since [`Queues::advance`].
+    pub fn busy_count(&self) -> usize {
+        self.busy.len()
+    }
+
     pub fn named(&self, name: &str) -> Option<&Queue> {
         Some(&self.list[*self.by_name.get(name)?])
     }
