@@ -348,7 +348,10 @@ impl<'a> Copying<'a> {
     pub async fn sweep(&self) -> Result<()> {
         let mut names = self.target.list(BODIES).await?;
         let state = self.chain.state();
-        names.retain(|name| layout::upload_of(name).is_some_and(|upload| state.condemns(upload)));
+        // Most are waited on, and the state would search all the waiting batches for each.
+        let waited_on = BTreeSet::from_iter(state.waiting().map(|(.., body)| body.upload));
+        let is_condemned = |upload: UploadId| !waited_on.contains(&upload) && state.condemns(upload);
+        names.retain(|name| layout::upload_of(name).is_some_and(is_condemned));
         // A restore may have put a body back, for which this chain no longer speaks.
         if !names.is_empty() && label::get(&*self.target).await?.of(self.label.ledger)?.era <= self.label.era {
             self.delete(names.into_iter()).await?;
