@@ -8,8 +8,10 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::{OwnedSemaphorePermit, mpsc, oneshot};
+use tracing::debug;
 use tutti_protocol::Report;
 use tutti_scheduler::{Event, LinkId};
 
@@ -17,6 +19,8 @@ use super::Leader;
 
 /// The most news that is handled before other threads get a turn at the lock: about a millisecond's worth.
 const NEWS_PER_TURN_MAX: usize = 128;
+/// A tick that is later than this shows a leader that falls behind.
+const TICK_DELAY_LOGGED: Duration = Duration::from_millis(100);
 
 /// What a link has to tell the scheduler.
 pub(crate) enum News {
@@ -87,6 +91,10 @@ impl Leader {
                 // A new round has put the tick off meanwhile.
                 if state.scheduler.next_tick() > read_until {
                     continue;
+                }
+                let delay = self.now().saturating_sub(state.scheduler.next_tick());
+                if delay > TICK_DELAY_LOGGED {
+                    debug!(ms = delay.as_millis(), "a tick is late");
                 }
                 self.apply(&mut state, Event::Tick);
                 state.scheduler.on_tick_ended(self.now());
