@@ -15,7 +15,7 @@ use tutti_ledger::Error;
 use tutti_records::{BatchId, Refusal};
 use tutti_scheduler::{Refused, Shortage};
 
-const WITHHELD: &str = "the cluster cannot answer now; if that lasts, its operator can see why with `tutti status`";
+const WITHHELD: &str = "the cluster cannot answer now; if that lasts, `tutti status` says why to a token for all queues, such as the operator's";
 
 /// About as long as a change of leader takes.
 const RETRY_SOON: Duration = Duration::from_secs(1);
