@@ -31,8 +31,7 @@ Before, 88 of 199 were saved in one run. Now no run has refused any. These are w
 | With a folder, four bursts each | 0.8 to 1.9 s, none | 1.1 to 1.8 s and none, but **once 4.9 s, with changes** |
 | With three members, two bursts each | 1.7 and 2.6 s, none | **4.9 and 6.3 s, three each** |
 
-So on that host the aim of 2 s is missed with members and with a spread burst, and the cause is not known. A spread burst begins with a stall of 0.3 to 0.6 s, which is where to look.
-A profile of the leader is flat, at 8 ms a save. About a tenth of that is probably scans of the waiting batches, such as `State::waits_on`.
+So on that host the aim of 2 s is missed with members and with a spread burst, for [two more reasons](#a-busy-leader-was-taken-for-a-slow-machine).
 
 **On a quiet machine the aim is met: all 24 bursts were saved whole within 1.2 s, with no change of leader.** That was `6de74539`, on a virtual AMD EPYC of 32 cores, in three runs of
 `bench/many_queues.py --queues 200 --bursts 2 --followers 0`. The same with `--members 3` ran beside it, and each had 16 cores.
@@ -45,6 +44,41 @@ A profile of the leader is flat, at 8 ms a save. About a tenth of that is probab
 A lone save took 14 to 19 ms with either.
 
 On the busy host, with 128 real workers and the leader on a seventh of a core, all of 199 were saved in under 2 s. But 2 to 3 of about 130 calls of `/readyz` failed while they were proven.
+
+### A busy leader was taken for a slow machine
+
+The standbys' logs said that the leader's machine was slow, or that it was silent. Two cores for each coordinator showed that in half of all bursts.
+
+- **Heartbeats shared their threads with the uploads,** so each waited behind the whole burst. The ledger's own tasks, and the mirror's answers, now have threads of their own.
+  So does the probe of the archive, on which `/readyz` depends. The price is that a leader whose other threads are all stuck goes on sending heartbeats, until its watchdog restarts it after 20 s.
+- **Each handshake cost the leader about 4 ms,** and a standby makes one for each upload that it passes on. The keys were on P-384, only because that is the library's default. New credentials are on P-256,
+  which matches the strength of the key exchange. Older ones still work, and are as slow as before until they are rotated.
+
+Each row has bursts of 200 tiny batches, spread over three coordinators of two cores each, with three members. The old program ran beside each new one, and once alone, at a load of 115 to 390.
+
+| | Bursts that changed the leader | Bursts with refusals | The last answer, in s |
+|---|---|---|---|
+| Before | 14 of 24 | 2 | 1.4 to 11.2 |
+| Only the ledger's threads | 1 of 8 | 0 | 2.4 to 3.7 |
+| With P-256, and the changes of the next section | 0 of 12 | 0 | 1.0 to 2.5 |
+
+Passing uploads on over kept connections would spare the handshakes altogether. It was not built, since a request on a connection that had died unnoticed would be in doubt, where today it is known to be undelivered.
+
+## A thousand seals at once
+
+`tutti-hollow --threads 4 --workers 200 --slices 2 --queues 1000` had 25 proofs after 45 s, and a write to the ledger took over 6 s. The profile showed work that follows the square of the burst, and a crowd of threads.
+
+| Cause | Change |
+|---|---|
+| Each of a batch's ten or so events put all the batches in order, and looked at each for a plan | With more than 128 busy queues, only ticks do that, and they take at most a fifth of the time. Ids and challenges still go out at once |
+| Each sweep of the bodies searched all the waiting batches for each body: about a tenth of the leader's CPU | One set for each sweep |
+| Every batch combined at once, on threads that the ledger's disks need too. Each proof's last check ran on an async thread | At most 32 batches compute at once, each with one call, and the check is such a call |
+
+They were measured only together. With a bound of 8 in place of 32, all 1,000 had their ids after 4.9 s and their proofs after 27 s, at a load of 300, against 200 for the old run.
+The leader took 32 core-seconds, and its profile is now led by the curve's arithmetic, for combining and for verifying each proof twice. **That is the next limit: about 30 ms a batch.**
+
+Turns to compute go in the order of arrival, so in such a burst an urgent batch waits for the others at each round. The bound became 32 so that sixteen rollups never wait for a turn.
+The simulator does not charge for putting batches in order, so the bound of 128 has no test of its gain there. Its random faults run with a bound of 0 too.
 
 ## Memory
 

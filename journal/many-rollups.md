@@ -75,6 +75,17 @@ Sixteen rollups that 18 machines keep within their deadlines wanted 47 on a flee
 
 On the 18 machines it is 25, since fewer idle cores help at a loss. That is still 1.4 times the least fleet, which has no slack at all. `queue add` still assumes that all queues seal together, and `for_cadence` no longer counts deadlines.
 
+**The aim of a quarter is still missed.** The load's work alone is that of 17.6 machines. A trace of the number's parts, at the peak of `slots --circuit payments --faults none --load 0.1875 --slowness 1.1`:
+
+| Machines | The largest batch, by its measured cost | For the cadences, with a margin of 14% | For the deadlines | Wanted |
+|---|---|---|---|---|
+| 18 | 170 to 192 machine-seconds | 20.7 to 23.4 | 16 to 18 | 24 |
+| 22 | 190 to 193 | 23.2 to 23.6 | 17 to 18 | 24 |
+| 24 | 197 to 205 | 23.6 to 24.7 | 18 to 19 | 25 |
+
+Deadlines no longer decide. A fleet with room lets idle cores help at a loss, which raises the measured cost by up to a fifth. The margin comes on top, and the number keeps its peak.
+By these figures a margin of 3% would still give 23 on 24 machines, and would leave a full fleet no slack, so the margin stays. The cure is to measure only tasks that ran on one core, which a worker's report does not yet show.
+
 ## The sixteen rollups on 72 machines
 
 With a zone gone, the cores spend about 95% of the largest batch's wait on sealed batches, over a quarter of it on the small ones. So little is left in idle time, and the gain is in what may wait.
@@ -111,7 +122,7 @@ Two first tries failed. A batch that had yielded still counted as pressing, whic
 | 200 | 6,400 | 1 | 1.28 | 0.45 | 182 |
 | 200 | 2 | 10 | 0.30 | 0.01 | 52 |
 | 200 | 2 | 100 | 3.61 | 0.05 | 72 |
-| 200 | 2 | 1,000 | did not end in 100 s | | |
+| 200 | 2 | 1,000, [after later changes](many-queues.md#a-thousand-seals-at-once) | 31.6 | 1.17 | 181 |
 | 1,000 | 1,024 | 1 | 0.68 | 0.15 | 86 |
 | 1,000 | 1,024 | 1, beside 999 idle ones whose status is read without pause | 0.76 | 0.20 | 101 |
 
@@ -137,9 +148,13 @@ Each cell has two trials, at a load of 120 to 160 and the lowest priority, so th
 | **Both** | 8.2, 7.8 | 1,390, 1,422 | 1.5, 1.4 | 10.5, 10.7 |
 | Both, with `--body-mb 250`, whose saving took 7 to 8 s | 9.8, 13.5 | 909, 774 | 1.8, 1.7 | 14.9, 14.5 |
 
-The leader still falls behind on that host: ticks came up to 1.1 s late, and 3.4 s with the large body. Meanwhile only ticks relieve a worker that is really slow. New rounds' plans, about 150,000 forecasts a trial, are the first thing to cut.
+The leader still falls behind on that host: ticks came up to 1.1 s late, and 3.4 s with the large body. Meanwhile only ticks relieve a worker that is really slow.
+
+**The scheduler takes about a seventh of a core for that load, against an aim of a third.** In two profiles of four loads each, its thread took 0.7 and 0.9 s a load. Its functions took 0.3 and 0.4 s more on other threads,
+or about twice that with their allocations and copies. Its largest function, the lookup of a report's tag, had a fifth of its thread in a third profile. The links and the combiner each cost more than the scheduler.
+Those runs had a load of 170 to 385, and their waits of 8 to 15 s say nothing. So late ticks are probably the host's doing, but no quiet machine has shown that. `--log-level debug` now shows each late tick.
 
 The target (`slots --faults zone --from 2000 --seeds 20`) is no worse: 7.95, 8.87 before, and 7.95, 8.51 after.
 An earlier try at skipping the search changed a run of `slots`, though it should have changed no order. The likely reason is that the search also cleared every share's cached cost.
 
-**The next limit is each batch's fixed cost outside the scheduler:** about 35 ms in a queue's first batch, most likely in the combiner. A thousand batches at once would take 35 core-seconds. After that come many sets of keys, since each new set sends the whole list to every worker, and many SRSs, each of which has a placement as wide as the fleet.
+**The next limit is each batch's fixed cost outside the scheduler:** [a thousand batches at once](many-queues.md#a-thousand-seals-at-once) now end, and take 32 core-seconds. After that come many sets of keys, since each new set sends the whole list to every worker, and many SRSs, each of which has a placement as wide as the fleet.

@@ -171,3 +171,15 @@ fn sixteen_rollups_want_little_more_than_a_fleet_that_keeps_their_cadences() {
     assert!((0..16).flat_map(|queue| slots::waits(&scenario, &record, queue)).all(|wait| wait < 12.0));
     assert!(record.summary.wanted <= 30, "{} workers are wanted", record.summary.wanted);
 }
+
+/// Eighteen machines keep every cadence and deadline. On more, idle cores help at a loss, which counts as work.
+#[test]
+#[should_panic(expected = "known issue: over a quarter more workers are wanted")]
+fn sixteen_rollups_want_at_most_a_quarter_more_than_the_least_fleet() {
+    let slots = |workers| Slots { load: 24.0 / 128.0, slowness: 1.1, ..Slots::new(Circuit::Payments, workers) };
+    let wanted = run(&slots(24).scenario(0, Faults::None)).unwrap().summary.wanted;
+    let least = slots(18).scenario(0, Faults::None);
+    let record = run(&least).unwrap();
+    assert!((0..16).flat_map(|queue| slots::waits(&least, &record, queue)).all(|wait| wait < 12.0));
+    assert!(wanted * 4 <= 18 * 5, "known issue: over a quarter more workers are wanted: {wanted}");
+}
