@@ -64,6 +64,9 @@ Each row has bursts of 200 tiny batches, spread over three coordinators of two c
 
 Passing uploads on over kept connections would spare the handshakes altogether. It was not built, since a request on a connection that had died unnoticed would be in doubt, where today it is known to be undelivered.
 
+Four outside checks then held, at a load of 100 to 310: bursts of 200 with a folder and with members, a burst on 128 workers with no failed `/readyz`, 40 sets of keys in a worker's memory, and `/metrics` beside 512 workers.
+The old program had failed one of them, the spread burst with members, at a load of 100 to 180. Its `/readyz` did not fail this time, so the cause of that failure is only inferred.
+
 ## A thousand seals at once
 
 `tutti-hollow --threads 4 --workers 200 --slices 2 --queues 1000` had 25 proofs after 45 s, and a write to the ledger took over 6 s. The profile showed work that follows the square of the burst, and a crowd of threads.
@@ -75,7 +78,7 @@ Passing uploads on over kept connections would spare the handshakes altogether. 
 | Every batch combined at once, on threads that the ledger's disks need too. Each proof's last check ran on an async thread | At most 32 batches compute at once, each with one call, and the check is such a call |
 
 They were measured only together. With a bound of 8 in place of 32, all 1,000 had their ids after 4.9 s and their proofs after 27 s, at a load of 300, against 200 for the old run.
-The leader took 32 core-seconds, and its profile is now led by the curve's arithmetic, for combining and for verifying each proof twice. **That is the next limit: about 30 ms a batch.**
+With 32, at a load of 70, those times were 2.8 s and 10 s. The leader took 32 to 35 core-seconds, and its profile is now led by the curve's arithmetic, for combining and for verifying each proof twice. **That is the next limit: about 30 ms a batch.**
 
 Turns to compute go in the order of arrival, so in such a burst an urgent batch waits for the others at each round. The bound became 32 so that sixteen rollups never wait for a turn.
 The simulator does not charge for putting batches in order, so the bound of 128 has no test of its gain there. Its random faults run with a bound of 0 too.

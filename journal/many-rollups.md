@@ -150,9 +150,10 @@ Each cell has two trials, at a load of 120 to 160 and the lowest priority, so th
 
 The leader still falls behind on that host: ticks came up to 1.1 s late, and 3.4 s with the large body. Meanwhile only ticks relieve a worker that is really slow.
 
-**The scheduler takes about a seventh of a core for that load, against an aim of a third.** In two profiles of four loads each, its thread took 0.7 and 0.9 s a load. Its functions took 0.3 and 0.4 s more on other threads,
+**The scheduler takes about a sixth of a core, or less, for that load, against an aim of a third.** In two profiles of four loads each, its thread took 0.7 and 0.9 s a load. Its functions took 0.3 and 0.4 s more on other threads,
 or about twice that with their allocations and copies. Its largest function, the lookup of a report's tag, had a fifth of its thread in a third profile. The links and the combiner each cost more than the scheduler.
-Those runs had a load of 170 to 385, and their waits of 8 to 15 s say nothing. So late ticks are probably the host's doing, but no quiet machine has shown that. `--log-level debug` now shows each late tick.
+Those runs had a load of 170 to 385, and their waits of 8 to 15 s say nothing. At a load of 70 the waits were 5.2, 7.4, 6.4 and 5.8 s, and the scheduler's thread took 1.2 to 1.4 s.
+**Ticks still came late there: twenty by over 0.1 s, and the worst by 0.86 s.** `--log-level debug` shows each. How much of that is the host's is not known.
 
 The target (`slots --faults zone --from 2000 --seeds 20`) is no worse: 7.95, 8.87 before, and 7.95, 8.51 after.
 An earlier try at skipping the search changed a run of `slots`, though it should have changed no order. The likely reason is that the search also cleared every share's cached cost.
