@@ -109,6 +109,9 @@ It still drops packets in a fixed pattern and never twice, dials for free, and l
 
 **What is left.** A slow leader that still answers is excused for its whole backlog. And a buffer of over 0.65 s delays the replacement of a paused leader beyond the second.
 
+**The price is paid behind very deep buffers.** In the model, at 100 Mbit/s, a sound leader is now accused from a buffer of 0.8 s on, and with the excuse of 1 s it was from 1 s on. At 20 Mbit/s both accuse it at 0.6 s, the least that was tried beyond 0.4.
+The likely cause is a buffer that refills at one stroke, which for that long looks like a pause. Real processes kept their leader for seven minutes behind a buffer of 1 s.
+
 ## The earlier design, on etcd
 
 Each coordinator and each guard timed how long most of the ledger's members took to answer, ten times in two seconds.

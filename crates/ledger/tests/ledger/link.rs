@@ -22,6 +22,8 @@ pub struct Link(Mutex<State>);
 struct State {
     /// Zero if sending takes no time.
     megabits: u64,
+    /// What the FIFO holds, unless that is [`BUFFER`].
+    buffer: Option<Duration>,
     /// Since when the FIFO has been filling, and until when the link will be busy.
     busy: Option<Range<Instant>>,
     /// A full FIFO drops one in so many small messages, or none if this is zero.
@@ -34,6 +36,10 @@ impl Link {
         self.0.lock().megabits = megabits;
     }
 
+    pub fn set_buffer(&self, time: Duration) {
+        self.0.lock().buffer = Some(time);
+    }
+
     pub fn drop_one_in(&self, count: u32) {
         self.0.lock().drops_one_in = count;
     }
@@ -42,7 +48,7 @@ impl Link {
     pub fn send_to_many(&self, bytes: usize) {
         let mut state = self.0.lock();
         let busy = state.enqueue(bytes);
-        state.busy = Some(busy.start - BUFFER..busy.end);
+        state.busy = Some(busy.start - state.buffer.unwrap_or(BUFFER)..busy.end);
     }
 
     pub async fn send(&self, bytes: usize) {
@@ -65,10 +71,11 @@ impl State {
         if bytes > SMALL_BYTES_MAX {
             return Some(busy.end);
         }
-        let through_fifo = |at: Instant| busy.end.clamp(at, at + BUFFER.min(at - busy.start));
-        let is_full = through_fifo(now) == now + BUFFER;
+        let buffer = self.buffer.unwrap_or(BUFFER);
+        let through_fifo = |at: Instant| busy.end.clamp(at, at + buffer.min(at - busy.start));
+        let is_full = through_fifo(now) == now + buffer;
         self.met_full += u32::from(is_full);
         let is_dropped = is_full && self.met_full.is_multiple_of(self.drops_one_in);
-        Some(through_fifo(if is_dropped { now + BUFFER + RESEND_AFTER } else { now }))
+        Some(through_fifo(if is_dropped { now + buffer + RESEND_AFTER } else { now }))
     }
 }
