@@ -65,9 +65,23 @@ The leader needs each access's values and the digest, and the old file has neith
 
 | Option | The leader, for a full batch | The file |
 |---|---|---|
-| The leader works them out | seconds, on one thread | unchanged |
+| The leader works them out | seconds | unchanged |
 | The packer must write them | under a quarter of a second | suits one cut |
 | **Notes, which the packer writes if it knows the cut** | the first figure with no notes, and else the second | suits any key |
+
+With no notes, the leader now hashes the sections on up to eight threads, and on at most half its cores. A batch with notes starts no thread.
+These are seconds for 49,152 payments with IFMA, by `measure_cut`, on 32 cores with a load of 130 to 270. **No quiet machine has timed it,** so the gain is read from each thread's processor time.
+
+| | `payments` | `rollup` |
+|---|---|---|
+| One thread: processor time, three runs | 2.7, 2.9, 2.7 | 2.5, 2.6, 2.3 |
+| Eight: the caller and the busiest thread together, two runs under `perf` | 1.0, 1.0 | 1.9, 1.7 |
+| Eight: all threads together, in those runs | 3.3, 3.4 | 3.6, 3.3 |
+| One thread by the clock, on three crowded cores | 7.1, 4.3, 4.9 | 2.5, 2.6, 2.3 |
+| Eight by the clock, at the same time | 4.4, 2.8, 2.2 | 2.3, 2.9, 2.3 |
+
+The floor is the digest, which is one chain of hashes: a link for each payment, and three in `rollup`. By the busiest thread's excess that is about 0.45 s and 1.3 s, so a batch with no notes stays a known issue.
+The workers cannot do this hashing, since the challenge needs the digest first. The next step would be to run the chain beside the next sections' paths, and `rollup`'s two chains beside each other.
 
 ### How slices are filled
 Groups of three hash slices and two plain ones suit one cut at one size of slice: 62 payments against 92 signatures. At 67 or 99 payments a slice they would waste 5% or more.

@@ -1,9 +1,11 @@
 //! What a cut tree costs the packer and the leader, for 49,152 payments on BLS12-381: processor time, on one thread.
+//! Only the split of a batch with no notes starts more threads, so read that by the clock.
 //! It leaves out the signatures, which a cut does not change. Only `rollup` has blobs here. It needs Linux.
 //!
 //! `cargo run --release -p tutti-payments --example measure_cut -- [ACCOUNTS_MAX]`
 
 use std::sync::Arc;
+use std::time::Instant;
 
 use ark_bls12_381::Fr;
 use bytes::Bytes;
@@ -55,8 +57,12 @@ fn time<T>(what: &str, work: impl FnOnce() -> T) -> T {
         let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
         statistics.split(' ').next().unwrap().parse::<u64>().unwrap() / 1_000_000
     };
-    let start = milliseconds();
+    let (start, began) = (milliseconds(), Instant::now());
     let result = work();
-    println!("{what:22}{:6} ms", milliseconds() - start);
+    println!(
+        "{what:22}{:6} ms on this thread, {:6} ms by the clock",
+        milliseconds() - start,
+        began.elapsed().as_millis()
+    );
     result
 }

@@ -6,6 +6,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use tutti_circuit::batch::{Reader, Word};
 use tutti_circuit::{BatchError, Split};
 
@@ -21,6 +23,10 @@ use crate::{Checkpoint, DEPTH, tree};
 
 /// Sections with no note wait until they span this many slots. Fewer would leave vector lanes empty, and more would leave the cache.
 const WAITING_SLOTS_MAX: u64 = 2048;
+/// Fewer payments than this are not worth a thread, and would leave its vector lanes empty.
+const PAYMENTS_PER_THREAD_MIN: usize = 128;
+/// The digest is one chain of hashes, so more threads gain little: journal/cut-tree.md.
+const THREADS_MAX: usize = 8;
 
 /// A section's accesses, and the clock after it.
 pub(super) type Played<F> = (Vec<[Access<F>; 2]>, Clock<F>);
@@ -36,6 +42,8 @@ pub(super) struct Top<R: Gates> {
     siblings: Vec<Word>,
     /// The sections with no note that wait to be hashed together, and the payments hash before each.
     waiting: (Vec<Section<R>>, Vec<R::Field>),
+    /// Hashes those sections. A batch that has its notes starts no thread.
+    pool: Option<ThreadPool>,
     played: Vec<Played<R::Field>>,
     collectors: Vec<Collector<R::Field>>,
     /// The payments hash and the clock after the last payment of each size that the batch has outgrown.
@@ -50,6 +58,7 @@ impl<R: Gates> Top<R> {
             nodes: vec![Word::default(); 2 * map.cut.entries()],
             siblings: vec![Word::default(); DEPTH - map.cut.top_height()],
             waiting: Default::default(),
+            pool: None,
             played: Vec::new(),
             collectors: map.collectors().map(|_| Collector::new()).collect(),
             ends: Vec::new(),
@@ -116,9 +125,23 @@ impl<R: Gates> Top<R> {
         if sections.is_empty() {
             return;
         }
-        let values = entry_values(&sections, self.map.cut, |account| self.memory.has_touched(account));
-        let moves = Vec::from_iter(sections.iter().flat_map(Section::moves));
-        let (accesses, clocks) = self.memory.play(&moves, values.into_iter());
+        let payments: usize = sections.iter().map(|section| section.payments.len()).sum();
+        let parts = (payments / PAYMENTS_PER_THREAD_MIN).max(1);
+        if parts > 1 && self.pool.is_none() {
+            self.pool = new_pool();
+        }
+        let (memory, cut) = (&mut self.memory, self.map.cut);
+        let mut hash = || {
+            let each = sections.len().div_ceil(parts.min(rayon::current_num_threads()));
+            let values = |some| entry_values(some, cut, |account| memory.has_touched(account));
+            let values: Vec<_> = sections.par_chunks(each).flat_map_iter(values).collect();
+            let moves: Vec<_> = sections.par_iter().flat_map_iter(Section::moves).collect();
+            memory.play(&moves, values.into_iter())
+        };
+        let (accesses, clocks) = match &self.pool {
+            Some(pool) if parts > 1 => pool.install(hash),
+            _ => hash(),
+        };
         let mut start = 0;
         for (section, payments_hash) in sections.iter().zip(payments_hashes) {
             let end = start + section.payments.len();
@@ -325,4 +348,11 @@ impl<R: Gates> Top<R> {
     fn node(&self, number: usize) -> Result<R::Field, BatchError> {
         Reader::new(&self.nodes[number]).scalar()
     }
+}
+
+/// Half of the cores stay free for the coordinator itself. `None` if no more threads are to be had.
+fn new_pool() -> Option<ThreadPool> {
+    let threads =
+        Some(THREADS_MAX.min(std::thread::available_parallelism().ok()?.get() / 2)).filter(|&count| count > 1)?;
+    ThreadPoolBuilder::new().num_threads(threads).build().ok()
 }

@@ -95,6 +95,17 @@ fn notes_change_no_input() {
     }
 }
 
+/// So many payments are hashed on several threads, if the machine has four cores.
+#[test]
+fn a_large_batch_with_no_notes_has_the_same_inputs() {
+    let circuit =
+        Payments::<Fr>::new(Params { per_slice: Some(2), cut: Some(CUT), ..Params::new(14, 1024, Some(600)) }).unwrap();
+    let payments = genesis().make_up_payments(1, 600, None);
+    let [noted, bare] =
+        [Some(CUT), None].map(|cut| genesis().pack(&payments, Packing { cut, ..packing(&circuit) }).unwrap());
+    assert!(circuit.split(&noted).unwrap() == circuit.split(&bare).unwrap());
+}
+
 /// The head's input has no account's key. So a key changes that input only if the leader hashes the account's path.
 #[test]
 #[should_panic(expected = "known issue: the leader hashes the paths")]
