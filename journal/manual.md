@@ -52,9 +52,10 @@ It ran three coordinators, three members and four workers, each machine in a net
 | The page said to send every lost batch again, though the client held a valid receipt for one | The page says where to go on from |
 | `verify` said of an empty file that it "gives a field twice" | The error says that the file is empty |
 | `submit --wait` prints more than the page's three fields | The page says so |
-| Step 8's variables overrode the operator's token, so `tutti status` withheld the cause, and advised `tutti status` | The page warns of that |
+| Step 8's variables overrode the operator's token, so `tutti status` withheld the cause, and advised `tutti status` | The page warns of that, and the message names the token |
 
-Two remain. During a sound restore, each coordinator logs an error about an unfinished one, for a second. `up` names `verifying-key.hex` where the page has `verifying-keys.txt`, and both work.
+During a sound restore, each coordinator logged an error about an unfinished one. That error now says that a restore may be under way.
+One stumble remains: `up` names `verifying-key.hex` where the page has `verifying-keys.txt`, and both work.
 
 ### The upgrade
 
@@ -73,3 +74,10 @@ For the scenario, only its parsing was checked. Further mistakes, which the mode
 | `coordinators = "a:7701, b:7701, c:7701"` | Names that begin with a space, which did not resolve | Each item of a list in the settings is trimmed |
 | A `url` with no scheme | "builder error … URL scheme is not allowed" | The error shows the form |
 | A scenario in UTF-16 | A refusal, though the settings may be in it | Both have one reader |
+
+### The deployments' tests
+
+They ran once, on a crowded machine. All eight stories of the chart passed. The playbooks' story `life` passed until its last step, which **failed**. Their two imports and `templates.py` were not run.
+
+That step removes the queue `inkwell`, and has `site.yml` add it again. An earlier step has restored the ledger, and `inkwell` has never given out an id, so the cluster answers 409 and demands `--new`.
+The refusal is safe, and names its cure, but the step does not expect it. Next, have the step expect the refusal, and then set `new: true` for that queue in the inventory.
