@@ -103,7 +103,8 @@ pub enum Order {
     /// The worker is drained, and may stop.
     Dismiss,
     /// This batch's next challenge is about to come, or no batch's is. A worker that needs that challenge starts no task
-    /// of a less urgent batch meanwhile. A new connection begins with `None`.
+    /// of a less urgent batch meanwhile, or if this batch is [crowded](Order::Crowded), only while it can help one of this
+    /// batch's. A new connection begins with `None`.
     Expect(Option<JobId>),
     /// The worker's memory may be damaged, and nothing says where: start the program again in place, under the same
     /// [`Inventory::boot`].

@@ -29,6 +29,8 @@ pub struct Tuning {
     pub level_margin: f32,
     /// Once the queues' cadences take this share of the cores, even the next batch's early work counts as pressing.
     pub crowded_load: f32,
+    /// A crowded batch with more slices than this for each core still has its last tasks of each round helped.
+    pub wide_slices_per_core: f32,
 
     /// A worker with more slices of a batch than this replies for groups of them. With fewer, it sends few bytes anyway.
     pub ungrouped_slices_max: usize,
@@ -39,8 +41,8 @@ pub struct Tuning {
 
     /// How much work a worker's *recent* pace is averaged over, in task times. That pace forecasts the rest of a round.
     pub recent_pace_tasks: f32,
-    /// How much work a worker's *usual* pace is averaged over, in task times. That pace forecasts the next batch, and
-    /// decides how many workers the status advises.
+    /// How much work a worker's *usual* pace is averaged over, in task times of each of its cores. That pace forecasts the
+    /// next batch, chooses the slices' homes, and decides how many workers the status advises.
     pub usual_pace_tasks: f32,
     /// How far each report moves a task's cost towards the cost that was observed. Costs differ between circuits and
     /// processors.
@@ -101,6 +103,13 @@ pub struct Tuning {
     pub hint_share_of_shortage: f32,
 }
 
+impl Tuning {
+    /// The work that the usual pace of a worker with this many cores is averaged over.
+    pub(crate) fn usual_cost(&self, cores: u32) -> f32 {
+        self.usual_pace_tasks * cores as f32
+    }
+}
+
 impl Default for Tuning {
     fn default() -> Tuning {
         Tuning {
@@ -113,6 +122,7 @@ impl Default for Tuning {
             overdue_growth: 3.0,
             level_margin: 0.08,
             crowded_load: 0.97,
+            wide_slices_per_core: 1.0,
 
             ungrouped_slices_max: 16,
             group_slices_max: 16,

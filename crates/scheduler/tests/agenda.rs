@@ -98,6 +98,22 @@ fn in_a_crowded_fleet_an_urgent_task_keeps_only_one_core_until_the_next_connecti
 }
 
 #[test]
+fn a_crowded_batch_whose_round_is_ending_is_helped_but_leaves_no_gap_empty() {
+    let mut agenda = common::agenda_with_cores(8, 0, 0..8);
+    agenda.set_runs_max(common::set(), 16, &mut Vec::new());
+    obey(&mut agenda, [Order::Batches(vec![JobId(1), JobId(2)]), Order::Crowded(1), assign(1, 0)]);
+    let witness = agenda.next_work().unwrap();
+    finish(&mut agenda, witness);
+    let mut urgent = agenda.next_work().unwrap();
+    obey(&mut agenda, [Order::Expect(Some(JobId(1))), assign(2, 1)]);
+    assert!(!agenda.has_work());
+    while urgent.run.job == JobId(1) {
+        finish(&mut agenda, urgent);
+        urgent = agenda.next_work().expect("the next batch fills the gap");
+    }
+}
+
+#[test]
 fn an_order_that_counts_on_keys_from_before_they_left_the_service_is_answered() {
     let mut agenda = common::agenda(0, [0]);
     let sets = agenda.key_sets().unwrap().to_vec();

@@ -85,6 +85,11 @@ fn keys_loaded(record: &Record) -> f64 {
     f64::from(record.keys_loaded)
 }
 
+/// How often any worker's number of home slices changed.
+fn homes_changed(record: &Record) -> f64 {
+    record.workers.values().map(|worker| worker.homes.len() as f64).sum()
+}
+
 fn keys_fetched_later(record: &Record) -> f64 {
     f64::from(record.keys_fetched - record.keys_fetched_at_start)
 }
@@ -201,6 +206,10 @@ fn usual_pace_tasks() {
     hiccup.config.defaults.cadence = seconds(20.0);
     let workers_wanted = |record: &Record| record.summary.for_cadence.unwrap().into();
     check(hiccup, |it| it.usual_pace_tasks = it.recent_pace_tasks, workers_wanted, 1.12);
+    // Eight cores end eight times as many tasks. Averaged over as few as one core ends, the pace is noise, and the homes follow it.
+    let load = Slots { rollups: 1, load: 8.0 / 72.0, ..Slots::new(Circuit::Rollup, 8) };
+    let restless = on(load.scenario(0, Faults::None), |it| (it.noisy_spell, it.noisy_share) = (seconds(0.3), 0.3));
+    check_over(8, restless, |it| it.usual_pace_tasks /= 8.0, homes_changed, 1.1);
 }
 
 #[test]
@@ -246,6 +255,14 @@ fn crowded_load() {
     let mut scenario = on(load.scenario(0, Faults::None), |it| (it.spread, it.noisy_share) = (0.0, 0.0));
     scenario.leader_costs = scenario.leader_costs.map(|costs| LeaderCosts { round: seconds(0.4), ..costs });
     check_over(4, scenario, |it| it.crowded_load = HUGE, |record| wait(record, 4) - 12.0, 1.2);
+}
+
+/// Four rollups take nearly all of a fleet. The largest's last round would end on single cores, beside the next batch's early work.
+#[test]
+fn wide_slices_per_core() {
+    let load = Slots { rollups: 4, load: 8.0 / 39.0, slowness: 1.06, before_peak: 0, ..Slots::new(Circuit::Rollup, 8) };
+    let last_rounds = |record: &Record| (1..5).map(|batch| record.batches[batch].stats.proving.rounds_ms[4]).sum();
+    check_over(8, load.scenario(0, Faults::None), |it| it.wide_slices_per_core = HUGE, last_rounds, 1.05);
 }
 
 #[test]

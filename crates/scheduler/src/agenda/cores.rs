@@ -17,12 +17,13 @@ impl<S> Agenda<S> {
         place < self.crowded as usize
     }
 
-    /// The cores that are left for new tasks of this urgency. No task of a crowded batch keeps more than its own,
-    /// since help is wasteful: a task on eight cores loses a third of them.
+    /// The cores that are left for new tasks of this urgency. Help is wasteful: a task on eight cores loses a third of them.
+    /// So no task of a crowded batch keeps more than its own, unless the leader expects that batch's round to end.
     pub(super) fn cores_left_for(&self, urgency: Urgency) -> u32 {
         let taken = self.running.iter().map(|running| {
             let place = self.place_of(running.job);
-            if (place, !running.is_due) < urgency && !self.is_crowded(place) { running.cores_max } else { 1 }
+            let is_helped = !self.is_crowded(place) || self.expected == Some(running.job);
+            if (place, !running.is_due) < urgency && is_helped { running.cores_max } else { 1 }
         });
         self.machine.cores.saturating_sub(taken.sum())
     }

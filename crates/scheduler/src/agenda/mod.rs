@@ -277,7 +277,7 @@ impl<S> Agenda<S> {
             TaskResult::Done(reply, busy) => {
                 let cost = self.runs[index].table[work.task].cost;
                 let pace = self.keys.entry(work.key.srs).or_default().pace.get_or_insert(busy.as_secs_f32() / cost);
-                let past_cost = Tuning::default().usual_pace_tasks;
+                let past_cost = Tuning::default().usual_cost(self.machine.cores);
                 *pace = (*pace * past_cost + busy.as_secs_f32()) / (past_cost + cost);
                 let (job, was_awaited) = (work.run.job, self.runs[index].is_awaited());
                 reports.extend(self.runs[index].finish_task(work, reply, busy, usage));

@@ -43,7 +43,7 @@ impl<S> Agenda<S> {
                     runnable.push((room, index, next));
                 }
             }
-            if !runnable.is_empty() || self.expected == Some(job) {
+            if !runnable.is_empty() || (self.expected == Some(job) && !self.is_crowded(place)) {
                 runnable.sort_unstable_by_key(|&(room, index, next)| {
                     (!next.is_due, room, next.rank(self.is_crowded(place)), index)
                 });

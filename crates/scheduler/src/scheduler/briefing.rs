@@ -24,13 +24,20 @@ impl Scheduler {
     }
 
     /// Notes when the most urgent batch's round is about to end, if there are others to fill its gap with.
+    ///
+    /// Of the crowded batches only a *wide* one counts. The end of its round is a small part of that round, so help at a loss
+    /// costs less there than the last tasks would take on one core each.
     pub(super) fn update_expected(&mut self) {
         let uncrowded = || self.queues.proving().skip_while(|batch| batch.plan.is_crowded);
         let most_urgent = uncrowded().next().filter(|_| uncrowded().nth(1).is_some());
         // A round also waits for the batch's id, and for whatever blocks the batch. Nobody can say for how long.
         let is_ending =
             |batch: &&ProvingBatch| batch.plan.is_round_ending && batch.proof_id.is_some() && !batch.is_blocked();
-        let expected = most_urgent.filter(is_ending).map(|batch| batch.job);
+        let slices_max = self.workers.usable_cores() as f32 * self.config.tuning.wide_slices_per_core;
+        let is_wide = |batch: &&ProvingBatch| batch.slices.len() as f32 > slices_max;
+        let mut crowded = self.queues.proving().take_while(|batch| batch.plan.is_crowded);
+        let wide = crowded.find(is_wide).filter(is_ending);
+        let expected = wide.or(most_urgent.filter(is_ending)).map(|batch| batch.job);
         self.must_brief_all |= std::mem::replace(&mut self.briefing.expected, expected) != expected;
     }
 

@@ -92,7 +92,7 @@ impl Pace {
         let seconds = seconds.clamp(expected / TIME_RATIO_MAX, expected * TIME_RATIO_MAX);
         let averaged = |pace, past_cost| in_range(average(pace, past_cost, cost, seconds));
         let recent = averaged(self.recent, recent_cost(cores, tuning));
-        Pace { recent, usual: averaged(self.usual, tuning.usual_pace_tasks), is_fresh: true }
+        Pace { recent, usual: averaged(self.usual, tuning.usual_cost(cores)), is_fresh: true }
     }
 
     /// The recent pace, given that a task of this cost has been running for this long without ending. That can only

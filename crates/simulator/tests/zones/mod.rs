@@ -89,8 +89,8 @@ fn a_new_machine_with_a_full_disk_delays_no_batch() {
     assert!(waits.iter().all(|&wait| wait < 1.05 * waits[0]), "{waits:?}");
 }
 
-/// The longest wait of the largest of sixteen rollups, and of any other. Nothing may be refused, and no leader changed needlessly.
-fn longest_waits(load: Slots, seed: u64, faults: Faults) -> (f64, f64) {
+/// The longest wait of the largest of sixteen rollups, and of any other, with the time for which a batch was refused. No leader may change needlessly.
+fn longest_waits_and_refusals(load: Slots, seed: u64, faults: Faults) -> (f64, f64, u32) {
     let scenario = load.scenario(seed, faults);
     let record = run(&scenario).unwrap();
     let leaders_lost = match faults {
@@ -98,10 +98,17 @@ fn longest_waits(load: Slots, seed: u64, faults: Faults) -> (f64, f64) {
         Faults::Small | Faults::Zone => 1,
         Faults::Every => 2,
     };
-    assert_eq!((record.refusals, record.terms), (0, 1 + leaders_lost), "seed {seed} of {load:?}");
+    assert_eq!(record.terms, 1 + leaders_lost, "seed {seed} of {load:?}");
     let longest =
         |queues: Range<usize>| queues.flat_map(|queue| slots::waits(&scenario, &record, queue)).fold(0.0, f64::max);
-    (longest(0..1), longest(1..16))
+    (longest(0..1), longest(1..16), record.refusals)
+}
+
+/// The same, where nothing may be refused.
+fn longest_waits(load: Slots, seed: u64, faults: Faults) -> (f64, f64) {
+    let (largest, others, refusals) = longest_waits_and_refusals(load, seed, faults);
+    assert_eq!(refusals, 0, "seed {seed} of {load:?}");
+    (largest, others)
 }
 
 /// The target: 72 machines, and the leader's zone turns slow at the peak, and is then lost.
@@ -116,14 +123,22 @@ fn sixteen_rollups_lose_the_leaders_zone_and_keep_every_wait_within_ten_seconds(
 /// With `payments`, two zones can keep up with the peak on the quicker cores, and not on the slower ones.
 #[test]
 fn sixteen_rollups_lose_the_leaders_zone_at_their_peak_and_only_the_largest_falls_behind() {
-    [(0.75, 10.0, 10.0), (1.2, 45.0, 10.0)].into_par_iter().for_each(|(slowness, largest_max, others_max)| {
-        let load = Slots { load: 24.0 / 128.0, slowness, ..Slots::new(Circuit::Payments, 24) };
-        let (largest, others) = longest_waits(load, 0, Faults::Every);
-        assert!(
-            largest <= largest_max && others <= others_max,
-            "{slowness} times as slow: {largest} s, and {others} s"
-        );
+    let cases = [(0.75, 0, 10.0), (1.12, 0, 35.0), (1.12, 1, 35.0), (1.12, 2, 35.0)];
+    cases.into_par_iter().for_each(|(slowness, seed, largest_max)| {
+        let (largest, others) = longest_waits(payments_on_24_machines(slowness), seed, Faults::Every);
+        assert!(largest <= largest_max && others <= 10.0, "{slowness} times as slow: {largest} s, and {others} s");
     });
+}
+
+/// Fifteen such machines may be too few for even the largest rollup's own cadence, so its seal may rightly be refused for a while.
+#[test]
+fn on_still_slower_cores_the_largest_is_proven_within_45_seconds_and_the_others_on_time() {
+    let (largest, others, _) = longest_waits_and_refusals(payments_on_24_machines(1.2), 0, Faults::Every);
+    assert!(largest <= 45.0 && others <= 10.0, "{largest} s, and {others} s");
+}
+
+fn payments_on_24_machines(slowness: f64) -> Slots {
+    Slots { load: 24.0 / 128.0, slowness, ..Slots::new(Circuit::Payments, 24) }
 }
 
 /// The half that remains takes up to 8 s.
