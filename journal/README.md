@@ -159,7 +159,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 - [Sixteen rollups on separate machines](slot-run.md), with a proof due in every slot.
 - [A model's attempt to forge against `rollup`, and to lose its state](rollup-checks.md). It found no forgery, and one bug in the state's file.
 - [A model's attempt to take or freeze the bridge's ether](bridge-checks.md). The contract held, and a stranger had three ways to make an honest sequencer miss its deadline.
-- [Earlier checks of the promises](promise-checks.md). Cases that were aimed at one weakness found more bugs than runs with random faults did.
+- [Checks of the promises](promise-checks.md). The latest lost no batch and met no wrong answer. In the earlier ones, cases that were aimed at one weakness found more bugs than random faults did.
 - [Checks of resuming, and of the quick takeover](takeover-checks.md). Faults at the seal broke nothing, and narrow links showed two bugs.
 - [Checks of forwarded replies, and of a thousand queues](many-queues-checks.md). Nothing was lost or wrong, and one bad bit could stop a queue.
 

@@ -1,4 +1,126 @@
-# Earlier checks of the promises
+# Checks of the promises
+
+**The latest check, of fd0119f6, lost no batch and met no wrong answer.** A model made it, which had written none of Tutti's code. It is internal to the project, and is no audit.
+*Held* means that nothing broke the promise in the cases named, and not that nothing can. [The earlier checks](#earlier-checks) follow it.
+
+## The latest check
+
+### Method
+
+A recorder kept every request and answer while nodes failed under load, and a judge then held that record against [the promises](../docs/concepts/promises.md).
+Both are outside this repository, and share no code with [the harness](../harness/README.md). Each node was a process, with four workers to a cluster.
+Six clusters ran at once for seven minutes, on one host of 32 cores whose load was between 29 and 243. The bucket was a mock.
+
+- **Queues.** There were 18. Two had `rollup`, for 4 and 12 operations on BLS12-381. Two had a circom circuit whose bodies of 2.5 MB can be resumed, and the rest had `random`.
+  No two bodies were alike, so a proof's public inputs showed whose it was.
+- **Writers** sent whole, open, broken and resumed uploads, by id, by idempotency key and with neither. They hung up at the seal, raced for an id, repeated old uploads, cancelled and rewound.
+  Some batches were invalid, malformed or spliced from two bodies. Some went through `tutti submit -`.
+- **Readers** asked every coordinator for batches, lists, streams and the status. At the end they read every outcome from each, and found out whose body each id had.
+- **Faults** were of 42 kinds. Nodes were killed, paused and cut off, and links were lossy, narrow or one-way. Workers lied or hung, and keys left the store.
+  Mirrors, members and the archive were old, empty or damaged, the mirrors were nearly full, and the bucket failed, stalled or wrote late.
+  Both groups of copies were emptied, and restored from a backup that was fresh or some seconds old.
+- **Aimed faults** came from reading the code. An upload was resumed under the next leader, and one group forgot just after its 202. The leader died with most workers while one lied, which left only
+  forwarded replies. The archive, or both standbys, went back behind a paused leader. Only the last member to start remembered the latest writes.
+
+The judge makes three allowances, all after a restore. An id may show as lost if it had no outcome when the backup began: 174 did. Such an id shows so at once, while earlier batches still wait, and
+the judge takes that for no publication. For a minute, the backlog may pass its bound by three.
+
+### Runs on fd0119f6
+
+| Seed | Coordinators | Archive | Requests | Batches | Proofs | Faults | Restores | Violations |
+|---|---|---|---|---|---|---|---|---|
+| 2101 | 1 | folder | 17,177 | 959 | 798 | 71 | 5 | none |
+| 2102 | 1 | bucket | 16,102 | 1,059 | 879 | 68 | 4 | none |
+| 2103 | 1 | members | 17,147 | 915 | 778 | 69 | 4 | none |
+| 2104 | 3 | folder | 21,768 | 909 | 793 | 63 | 2 | none |
+| 2105 | 3 | bucket | 21,785 | 1,097 | 925 | 66 | 2 | none |
+| 2106 | 3 | members | 20,408 | 1,001 | 860 | 55 | 2 | none |
+
+The frozen verifier accepted all 821 proofs of `rollup`, all 373 of the circom circuit, and a sample of 544 of the 3,839 of `random`. `tutti verify` accepted all 5,033.
+
+Shorter runs, with three coordinators and with keys and credentials from b62683e7, were aimed at what had changed since that commit. The frozen verifier accepted a sample of 60 proofs from each.
+
+| Seed | Archive | Aimed at | Batches | Faults | Violations |
+|---|---|---|---|---|---|
+| 2201 | members | two rotations of the authorities, the first from P-384 to P-256, with a joined worker | 519 | 29 | none |
+| 2202 | folder | workers of three threads with four kinds of kernels, liars, and a cadence of 2 s | 604 | 34 | none |
+| 2203 | members | 1,000 queues, up to 331 of them busy, and a restore | 869 | 5 | none |
+| 2204 | folder | five restores, some cut short or with a mirror that kept its disk | 203 | 9 | none |
+| 2205 | bucket | changes to and from b62683e7 with batches waiting, keys on loan, and a paused leader with full links | 316 | 15 | none |
+
+One more case packed 500 operations of `rollup` with and without the keys. Both proofs had the same public inputs, and the frozen verifier accepted both.
+
+### Planted faults
+
+The judge makes 38 kinds of check. The records of 2101 and 2106 were each spoilt in 49 ways, one at a time, and at least once for each kind. **The judge named the right kind all 98 times.**
+The spoilt records had, among others: a lost batch, an id given out twice, a refused upload that was saved, a repeat that was saved again, a spliced upload, a changed outcome, a proof with a flipped bit,
+a proof of another batch, a list out of order, a stale 404, a proof that left the chain, and a cancelled batch that was proven. The faults were planted in the record, and not in the program.
+
+### The verdicts
+
+The numbers are those of [the 25 main promises](../docs/concepts/promises.md#the-promises), and the counts are from the six long runs. This check did not try [the known issues](../docs/known-issues.md), and takes them at their word.
+
+| | Promise | Result | Evidence, and what is missing |
+|---|---|---|---|
+| 1 | A batch with an id is never lost, and gets an outcome | held in the runs; **broken** by known limits | All 5,940 ids had an outcome on every coordinator. A batch that crashes its circuit can wait for an operator, with one worker left or with no example |
+| 2 | Ids have no gaps, and none is given out twice | held | Each id was one upload's, or was skipped by a restore |
+| 3 | A refusal saves nothing, and a repeat no second batch | held | Each saved batch had a sealed try that was not refused, and that began before its id first showed. 6,481 repeats |
+| 4 | A resumed upload is exactly its client's body | held | 185 resumed uploads got 202, and none of 45 splices did |
+| 5 | An outcome never changes, and a backup holds it | held | 19 restores kept every outcome that their backups should have had |
+| 6 | Each proof verifies, and is for exactly its batch | held | The verifiers, as above. Each proof had its own body's inputs, and its size's key |
+| 7 | Outcomes are published in order | held | Lists, streams and reads, through about 300 terms. No epoch fell or had two leaders |
+| 8 | No answer is stale | held | No read showed less than an answer that had ended before it began, nor did any of 4,469 answers of 404 |
+| 9 | Only a batch's own fault fails it | held | Each of 796 failures was an invalid batch, a cancel or a broken chain. No invalid batch was proven |
+| 10 | Proofs chain | held | Every proof of `rollup`, with replays and both kinds of rewind |
+| 11 | A cancelled batch gets no proof | held | 432 cancels got 200 |
+| 12 | An old or empty disk catches up first | held | All of the above held through those faults, and `tutti ledger status` passed within 17 s of each, after `tutti ledger mend` for damage. No power was cut, no memory was put back, and no clock was set |
+| 13 | The cluster works without a zone, and mends itself | held | A new batch was proven within 5 s during each of 78 faults that should not stop it, and within 10 s after each of the 392 faults |
+| 14 | A leader is replaced within a second | held in the runs; **broken** by a known issue | With the shorter runs, 41 dead leaders were replaced within 0.3 s, and 14 paused or cut-off ones within 0.5 s. A full buffer of over 0.6 s takes longer |
+| 15 | A stalled worker holds no round, and only its share is redone | held; the second part is not decided | Batches were proven while a worker stayed frozen. All 40 quarantines were of workers that had lied in the minute before. Repeated work was not counted |
+| 16 | No batch crashes a node, or delays another queue | held; the delays are not decided | No node panicked or exited. Other queues went on while one's keys were missing. No batch was poisoned, no layout was endless, and no neighbour was timed |
+| 17 | Nodes, keys, queues and credentials change with no stop | held; keys are not decided | Rolling restarts, queues that came and went, and the rotations of 2201 failed no batch. No queue changed its keys |
+| 18 | A proof and a worker's bytes are bounded | held when calm; **broken** by known issues | The kernel counted 0.9 to 1.5 kB for a slice, at 2^6 to 2^14 rows. Wrong replies, and fetching many keys, can take a worker past 4 KiB |
+| 19 | Too few workers or a full backlog get a refusal with a hint | held | None of 93 new uploads was saved with too few workers. All 9,014 answers of 429 and 503 had a hint, whose honesty was not judged |
+| 20 | No verifier accepts a false proof | not decided | No forgery was tried |
+| 21 | `payments` and circom admit only what is valid | not decided | `payments` did not run, and every circom batch was valid |
+| 22 | `rollup` admits only signed, funded operations | not decided | Batches with a bad signature, nonce or balance failed, but only honest provers met them |
+| 23 | A batch settles only with its data | not decided | No contract ran |
+| 24 | A receipt hides the witness | not decided | A record cannot show that |
+| 25 | What an earlier version stored opens whole | held for b62683e7; the rest is not decided | Its keys, credentials, ledger and waiting batches, in 2205. No older build ran, and no packer was killed |
+
+Size and speed are not decided either, since the circuits were tiny. [The figures](../bench/results/figures.md) have those.
+
+### Runs on the way
+
+These are all the other runs. Only 1101 to 1106 had their proofs verified. No violation was the program's, but some changed the recorder or the judge.
+
+| Seeds | Commit | Aimed at | Batches | Result |
+|---|---|---|---|---|
+| 1, four times | b62683e7 | trying the recorder out | 642 | **34 violations.** For 19, the recorder had left a field out of `tutti submit`'s uploads. The other 15 were lost ids that showed before their turn, which the judge now allows |
+| 1101 to 1106 | b62683e7 | the six clusters, with fewer kinds of fault | 3,390 | none |
+| 1201 to 1203, 1206, 1207, 1211 | b62683e7 | resumed uploads, forwarded replies, members, missing keys and full disks | 1,863 | none |
+| 1204 | b62683e7 | 1,000 queues | | **Stopped.** The restore refused the recorder's `--last-id`, and named the least ids that it would take. The recorder now follows that advice |
+| 1205 | b62683e7 | 1,000 queues, with three restores | 634 | none |
+| 1208 to 1210 | b62683e7 | 27 restores, some with a mirror that came back later with its disk | 1,436 | **16 violations.** Those traced were lost proofs that the late mirror brought back, [as the manual says](../docs/operating/ledger.md#what-a-restore-loses). Once the judge allowed for that mirror, none was left |
+| 1301 | 529721cb | 400 queues | | **The recorder crashed** |
+| 1302 | 529721cb | keys on loan | 448 | **One queue stood still** until its folder came back. The only coordinator with its keys had been killed a second after the others started empty, which no promise covers. Later runs do not kill it |
+| 1303, 1304 | 529721cb | changes of version, and 400 queues | 7,828 | none |
+
+### Tests that changed since b62683e7
+
+The same model read each test that was changed or removed.
+
+| Test | Is the new one as strict? |
+|---|---|
+| `sixteen_rollups_lose_the_leaders_zone_at_their_peak_and_only_the_largest_falls_behind` | **No.** On cores 1.2 times slower it allowed no refusal, and now allows any number, in any queue. The three refusals there follow [the rule of admission](../docs/internals/scheduling.md), so they are no bug, but the earlier scheduler refused none in that case. Three new cases at 1.12 allow none |
+| `crowded_load`, `probe_overdue_factor` | Yes: they demand gains of 20% and 50%, in place of 5%. But their cases are made to suit, so neither shows a gain under an ordinary load any more |
+| `a_layout_that_never_ends_hangs_no_worker` | Stricter: the worker's one thread must prove another queue's batch meanwhile |
+| The two expected failures of a crashing batch that waits | The same behaviour is pinned, now as right and not as a bug. The program did not change, and promise 1 still has no such exception |
+| `a_leader_whose_folder_stays_missing_gives_way_though_another_queue_is_busy` | Yes: its assertion stays in a test where the loan fails, and a new test covers the loan |
+| `a_leader_that_fills_its_own_link_keeps_the_lead` | Stricter: its link also drops packets. The new expected failure for a buffer of 0.9 s replaces no test, but records a case that the earlier rule passed |
+| Those of circom, the MSM and `rollup`'s packer | Yes: the same cases, on more threads or through another signature |
+
+## Earlier checks
 
 **Cases that were aimed at one weakness found more bugs than runs with random faults did.** These are eight checks of [the promises](../harness/promises.md),
 oldest first. [Two more](../harness/records/promises.md), from just before the seventh, have a page of their own. All were internal to the project, and none is an audit.
