@@ -77,7 +77,14 @@ For the scenario, only its parsing was checked. Further mistakes, which the mode
 
 ### The deployments' tests
 
-They ran once, on a crowded machine. All eight stories of the chart passed. The playbooks' story `life` passed until its last step, which **failed**. Their two imports and `templates.py` were not run.
+All eight stories of the chart passed, before new credentials moved to P-256. With the program of `fd0119f6`, which makes those, the playbooks' three stories and `templates.py` passed.
+They shared eight cores of a crowded machine: `life` took 21 minutes, and the two imports from `7d0ced82` took 9 together. Of the 922 batches that `life` sent during its changes, the slowest waited 1.3 s.
+The imports keep the earlier release's credentials. The packages were made by hand, with the steps of `cargo xtask dist`.
 
-That step removes the queue `inkwell`, and has `site.yml` add it again. An earlier step has restored the ledger, and `inkwell` has never given out an id, so the cluster answers 409 and demands `--new`.
-The refusal is safe, and names its cure, but the step does not expect it. Next, have the step expect the refusal, and then set `new: true` for that queue in the inventory.
+The runs found no fault in the product, and two in the tests:
+
+- **The last step of `life` did not expect a refusal that is right.** The step removes the queue `inkwell`, and has `site.yml` add it again. An earlier step has restored the ledger, so the cluster answers 409 and demands `--new`.
+  A restore asks for the last ids only of the queues in service. A removed queue may have come back after the backup, and given out ids that the ledger would give out again. The rule also holds for a queue that was removed after the restore, as here, which costs only the flag.
+  The step now expects the refusal, its advice and no queue. Then it sets `new: true` in the inventory, takes that out again, and expects a run that changes nothing.
+  The playbooks needed no new setting, since they pass on any flag of a queue. They never add `--new` by themselves, and the manual says to give it for one run only: left in the inventory, it would skip the check after the next restore.
+- **Two tests that ran at once reached each other's machines,** and both failed: one was given the other's package. Ansible shares SSH connections by the host's name, in a folder that `ANSIBLE_HOME` does not move. Each fleet now has a folder of its own.

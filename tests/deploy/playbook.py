@@ -393,9 +393,19 @@ def adds_a_queue_where_there_is_none(ansible, machines):
     assert "Add a queue" in ansible.run("upgrade.yml").stdout and outages(some) == before
     ansible.succeeds("restart.yml", f"--limit={','.join(some)}")
     assert all(times != before[service] for service, times in outages(some).items()), "a service was not restarted"
+
+    # The ledger was restored, so it cannot tell whether a removed queue has given out more ids than it knows of.
+    advice = "would begin at 1. If no queue of that name has given out that id, add it with --new"
+    ansible.refuses(advice, "site.yml", "--limit=coordinator-0")
+    assert json.loads(tutti("queue list --json")) == [], "a queue was added in spite of the refusal"
+    usual = ansible.variables["tutti_queues"]
+    ansible.set(tutti_queues={"inkwell": usual["inkwell"] | {"new": True}})
     ansible.succeeds("site.yml", "--limit=coordinator-0")
     assert [queue["name"] for queue in json.loads(tutti("queue list --json"))] == ["inkwell"]
-    say("a cluster with no queue is restarted, and gets one")
+    ansible.set(tutti_queues=usual)
+    changes = re.findall(r"changed=(\d+)", ansible.succeeds("site.yml", "--limit=coordinator-0"))
+    assert changes == ["0"], f"a run without `new` changed something: {changes}"
+    say("a cluster with no queue is restarted, and its restored ledger gets one only with `new`, which it needs once")
 
 
 def outages(machines):
@@ -431,9 +441,10 @@ class Ansible:
 
     def set(self, **variables):
         self.variables |= variables
-        self.write_inventory(RACKS)
+        self.write_inventory(self.racks)
 
     def write_inventory(self, racks):
+        self.racks = racks
         groups = {
             "coordinators": {"hosts": {host: None for host in COORDINATORS}},
             "workers": {"hosts": {host: {"tutti_rack": rack} for rack, hosts in racks.items() for host in hosts}},
@@ -443,6 +454,8 @@ class Ansible:
     def run(self, *args, playbooks=lab.REPOSITORY / "deploy/ansible"):
         argv = ["ansible-playbook", "--inventory", self.work / "inventory.json", *args]
         env = os.environ | {"ANSIBLE_HOME": str(self.work / "ansible"), "LC_ALL": "C.UTF-8"}
+        # Ansible shares connections by the host's name, so tests that run at once would reach each other's machines.
+        env["ANSIBLE_SSH_CONTROL_PATH_DIR"] = str(self.work / "ssh")
         pipes = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, "stderr": subprocess.STDOUT}
         done = subprocess.run(argv, cwd=playbooks, env=env, text=True, timeout=PLAYBOOK_MAX_S, **pipes)
         with (self.work / "ansible.log").open("a") as log:
