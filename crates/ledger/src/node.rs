@@ -249,7 +249,8 @@ impl Node {
             return Some(Error::Unavailable(why.clone()).of(ARCHIVE));
         }
         let usual = status.archive_times.map_or(Duration::ZERO, |[last, _]| last);
-        let is_silent = status.archive_seen.elapsed() > self.options.periods.probe + ARCHIVE_SILENCE + 2 * usual;
+        let is_silent =
+            self.awake_since(status.archive_seen) > self.options.periods.probe + ARCHIVE_SILENCE + 2 * usual;
         match (&status.archive_fault, mirrors) {
             (Some((fault, is_wrong)), _) if *is_wrong || is_silent => Some(fault.clone().of(ARCHIVE)),
             (None, _) if is_silent => {
@@ -320,7 +321,7 @@ impl Node {
         status.cache_behind.filter(|&since| !is_excused(since)).map(|_| cache::being_built().to_string())
     }
 
-    /// For how long this process has run since then. Only that time is held against another coordinator.
+    /// For how long this process has run since then. Only that time is held against another coordinator, or the archive.
     pub fn awake_since(&self, since: Instant) -> Duration {
         self.stalls.lock().awake_since(since)
     }

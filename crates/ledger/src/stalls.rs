@@ -1,4 +1,4 @@
-//! When this process has itself stood still. It heard nobody then, so that time is held against no other coordinator.
+//! When this process has itself stood still. It heard nobody then, so that time is held against no other coordinator, nor the archive.
 
 use std::collections::VecDeque;
 use std::ops::Range;

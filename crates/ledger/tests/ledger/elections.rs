@@ -39,6 +39,16 @@ async fn until_accused(rig: &Rig) {
     }
 }
 
+/// A request that has waited in the kernel is read before any probe of the archive can end.
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_that_has_itself_stood_still_accuses_no_archive() {
+    let (rig, _term) = Rig::led(3).await;
+    rig.whole().await;
+    rig.hosts[1].archive.spoil(|_, _| Some(Spoil::Slow(Duration::from_millis(50))));
+    advance(Duration::from_secs(6)).await;
+    rig.ledger(1).fresh().await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn standbys_that_have_themselves_stood_still_accuse_no_leader() {
     let (rig, _term) = Rig::led(3).await;

@@ -89,8 +89,9 @@ fn a_new_machine_with_a_full_disk_delays_no_batch() {
     assert!(waits.iter().all(|&wait| wait < 1.05 * waits[0]), "{waits:?}");
 }
 
-/// The longest wait of the largest of sixteen rollups, and of any other, with the time for which a batch was refused. No leader may change needlessly.
-fn longest_waits_and_refusals(load: Slots, seed: u64, faults: Faults) -> (f64, f64, u32) {
+/// The longest wait of the largest of sixteen rollups, and of any other, and the queue of each batch that was ever refused.
+/// A wait includes the time of those refusals. No leader may change needlessly.
+fn longest_waits_and_refusals(load: Slots, seed: u64, faults: Faults) -> (f64, f64, Vec<usize>) {
     let scenario = load.scenario(seed, faults);
     let record = run(&scenario).unwrap();
     let leaders_lost = match faults {
@@ -101,13 +102,14 @@ fn longest_waits_and_refusals(load: Slots, seed: u64, faults: Faults) -> (f64, f
     assert_eq!(record.terms, 1 + leaders_lost, "seed {seed} of {load:?}");
     let longest =
         |queues: Range<usize>| queues.flat_map(|queue| slots::waits(&scenario, &record, queue)).fold(0.0, f64::max);
-    (longest(0..1), longest(1..16), record.refusals)
+    let refused = scenario.batches.iter().zip(&record.batches).filter(|(_, record)| !record.hints.is_empty());
+    (longest(0..1), longest(1..16), refused.map(|(batch, _)| batch.queue).collect())
 }
 
 /// The same, where nothing may be refused.
 fn longest_waits(load: Slots, seed: u64, faults: Faults) -> (f64, f64) {
-    let (largest, others, refusals) = longest_waits_and_refusals(load, seed, faults);
-    assert_eq!(refusals, 0, "seed {seed} of {load:?}");
+    let (largest, others, refused) = longest_waits_and_refusals(load, seed, faults);
+    assert_eq!(refused, [0; 0], "seed {seed} of {load:?}");
     (largest, others)
 }
 
@@ -130,10 +132,11 @@ fn sixteen_rollups_lose_the_leaders_zone_at_their_peak_and_only_the_largest_fall
     });
 }
 
-/// Fifteen such machines may be too few for even the largest rollup's own cadence, so its seal may rightly be refused for a while.
+/// Fifteen such machines may be too few for even the largest rollup's own cadence, so one of its seals may rightly be refused for a while.
 #[test]
 fn on_still_slower_cores_the_largest_is_proven_within_45_seconds_and_the_others_on_time() {
-    let (largest, others, _) = longest_waits_and_refusals(payments_on_24_machines(1.2), 0, Faults::Every);
+    let (largest, others, refused) = longest_waits_and_refusals(payments_on_24_machines(1.2), 0, Faults::Every);
+    assert!(matches!(refused[..], [] | [0]), "{refused:?}");
     assert!(largest <= 45.0 && others <= 10.0, "{largest} s, and {others} s");
 }
 
