@@ -20,7 +20,7 @@ BASELINE_FLEET = "--curve bn254 --workers 32 --threads 1 --worker-memory 3000"
 
 
 def filling(circuit: str, payments: int, sizes: int, fill_time_s: int) -> str:
-    """A whole upload, and then a batch that fills for long enough that AVX2 cores finish its early work."""
+    """A whole upload, and then a batch that fills. The time should be enough for the work before the seal."""
     shape = f"--circuit {circuit} --curve bls12-381 --payments {payments} --sizes {sizes} --blobs"
     return f"{shape} {FLEET} --fill-time {fill_time_s} --fill whole,100 --batches 2"
 
@@ -30,8 +30,6 @@ JOBS = {
     "rollup-1024": filling("rollup", 1024, 4, 12),
     "payments-3000": filling("payments", 3000, 6, 24),
     "rollup-3000": filling("rollup", 3000, 6, 24),
-    "payments-8192": filling("payments", 8192, 8, 24),
-    "rollup-8192": filling("rollup", 8192, 8, 24),
     "random": f"--circuit random --curve bn254 --slices 32 --rows-log2 17 {FLEET} --batches 3",
     "payments-64": f"--circuit payments --payments 64 {BASELINE_FLEET} --batches 3",
     "random-small": f"--circuit random --slices 32 --rows-log2 16 {BASELINE_FLEET} --batches 3",

@@ -1,6 +1,6 @@
 # The baseline, and other old versions
 
-*Begun on 2027-01-04, and last changed on 2027-01-05.*
+*Begun on 2027-01-04, and last changed on 2027-01-10.*
 
 **A gain is timed against an old commit, in turns on the same machines.** The same batch has cost nearly twice as much CPU on one
 day as on another, so figures from different runs say little. The price is that each comparison needs the old program built and
@@ -35,4 +35,4 @@ On a 32-core Intel Xeon (Emerald Rapids) virtual machine that was busy with buil
 | a worker's peak memory | 132 MiB, with a budget that allowed it |
 | bytes sent for a slice, TLS included | at most 1,873 |
 
-It was later [timed against version 0.1](fleet-runs.md#against-the-baseline) on a quiet machine.
+It was later [timed against version 0.1](fleet-runs.md#against-the-baseline) on a quiet machine, and [against `fd0119f6`](one-machine.md) on one without IFMA.

@@ -25,7 +25,7 @@ These are counts of rows for each of 49,152 payments, with 2^24 accounts and sli
 | The challenge as two of the new hashes | 350 |
 | The five kinds, the fee, the domain and the bridge list | costs 130 |
 
-**A full batch takes 1.98 times less CPU with AVX2, and 2.07 times less after the seal. We had aimed for 2.2.** With IFMA, on a busy machine, those were 2.10 and 2.21. [The figures](../bench/results/figures.md#rollup-against-payments) have each run.
+**A full batch takes 1.98 times less CPU with AVX2, and 2.07 times less after the seal. We had aimed for 2.2.** With IFMA, on a busy machine, those were 2.10 and 2.21. [Those estimates](one-machine.md#estimates-from-single-slices) have each run.
 The slices fell 2.17 times, but a hash slice is a fifth dearer before the seal: 7.35 s against 6.08 with AVX2. We think that the cause is the wires' commitments. At width 2 every row makes an S-box's input, which must be
 on wire C and then on A or B. The witnesses are not the cause, at 0.12 s against 0.10 for a hash slice, and 0.08 against 0.05 for a plain one.
 In the same runs with AVX2, `payments` itself cost what it did: 17,539 s against 17,439. So all of that gain is the circuit's, and the prover's changes do not show in slices that are proven alone.
