@@ -77,8 +77,10 @@ For the scenario, only its parsing was checked. Further mistakes, which the mode
 
 ### The deployments' tests
 
-All eight stories of the chart passed, before new credentials moved to P-256. With the program of `fd0119f6`, which makes those, the playbooks' three stories and `templates.py` passed.
-They shared eight cores of a crowded machine: `life` took 21 minutes, and the two imports from `7d0ced82` took 9 together. Of the 922 batches that `life` sent during its changes, the slowest waited 1.3 s.
+All eight stories of the chart passed, before new credentials moved to P-256. With the program of `fd0119f6`, which makes those, `install`, both upgrades and `rollout` passed again.
+A limit on the run's time then stopped `scaling` part of the way, with no failure, so `disks`, `backup` and `dead-node` were not repeated.
+
+With that program the playbooks' three stories and `templates.py` passed too. They shared eight cores of a crowded machine: `life` took 21 minutes, and the two imports from `7d0ced82` took 9 together. Of the 922 batches that `life` sent during its changes, the slowest waited 1.3 s.
 The imports keep the earlier release's credentials. The packages were made by hand, with the steps of `cargo xtask dist`.
 
 The runs found no fault in the product, and two in the tests:
