@@ -11,7 +11,7 @@ One machine of 32 cores plays the scenario at a two-hundredth of its load. The l
 3. On 64 of those machines: is 2^30 rows of `random` on BN254 any slower than at `0ae5b47`?
 4. After the first quarter run: do the fixes for the slow zone's 20 s without a leader hold on a real network?
 
-[The figures](../bench/results/figures.md) answer the second and the third. Each run below was made once. The machines were virtual, and their traffic went through tunnels that used their own cores.
+[The figures below](#the-figures-on-128-machines) answer the second and the third. Each run below was made once. The machines were virtual, and their traffic went through tunnels that used their own cores.
 
 ## On one machine
 
@@ -40,6 +40,54 @@ Together, and with batches four times as large, a payment of the three middle ro
 
 The next 32 machines happened to be Zen 3. With a sixteenth of the load, a batch of 3,072 payments cost 2,400 core-seconds in slices of 2^16 rows, so the fleet fell behind before any fault.
 The run still answered the fourth question: the leader changed 3.6 s after its zone slowed, and nothing was refused. **So no quarter of the fleet ever met the aim.** There was time for only one more run, and we gave it the whole fleet.
+
+## The figures on 128 machines
+
+**The aim is a p99 of 10 s from the seal in each queue, no wait over 22 s, and no refusal. Only the last is met.**
+
+| | |
+|---|---|
+| Commit | `9479e111`. The program has since got [another ledger](one-log/README.md), and a rule for a coordinator that no worker serves |
+| Workers | 128 virtual machines, each with 8 AMD EPYC cores (Zen 5, AVX-512 IFMA) and 32 GiB, in three zones 2 ms apart. Half joined by token |
+| Coordinators | one in each zone, with 8 cores and a ledger member. The archive was SeaweedFS, on another machine |
+| Load | [sixteen-rollups.toml](../bench/scenarios/sixteen-rollups.toml) with the circuit `payments`, once, by [these commands](../bench/hosts/README.md#sixteen-rollups) |
+| Keys | The largest rollup had test keys. The other fifteen had real single-party keys, which workers fetched over HTTP |
+| Faults | 20 spot machines replaced, 8 with no notice; two stragglers; two leaders killed. The leader's zone was slow for 30 s (200 ms round trips, 5% loss, 20 Mbit/s) and then cut off for 60 s, while every batch was full. A zone without the leader was cut off later |
+| Each batch | `128-hosts/sixteen-rollups.tar.xz`, and [a picture](../bench/results/128-hosts/slots.svg). The zones' faults struck 4 to 5 s later than the picture shows |
+| Checks | The benchmark verified all 640 proofs. The frozen verifier accepted a receipt of each of the 19 sizes that were used. No batch was small enough for the other three |
+
+Seconds from the seal:
+
+| Queues | Slices when full | Batches | Median | p99 | Worst | Over 10 s | Worst, apart from the loss of the leader's zone | CPU of a full batch | Most bytes from a worker, for a proof |
+|---|---|---|---|---|---|---|---|---|---|
+| the largest | 2,722 of 2^18 rows | 100 | 3.9 | too few | **23.8** | 10 | 8.0 | 6,442 s | 58,187 |
+| three, together | 202 of 2^18 | 300 | 2.9 | 7.1 | **13.1** | 3 | 5.9 | 484 s | 11,062 |
+| twelve, together | 145 of 2^17 | 240 | 0.8 | too few | 8.7 | 0 | 3.6 | 190 s | 10,624 |
+| all | | 640 | 2.5 | **22.5** | **23.8** | 13 | 8.0 | | |
+
+*Apart from the loss* leaves out the seals from 570 s to 690 s. The CPU is the workers', as a median.
+
+| The largest rollup's full batch, of 39 MB | Batches | Wait |
+|---|---|---|
+| Calm and alone, from the seal. **The aim of 4.5 s is missed** | 3 | 5.3, 5.0 and 4.8 s |
+| Beside fifteen full rollups, with churn, a straggler and a killed leader, from the seal | 8 | 6.2 to 8.0 s |
+| Calm and alone, uploaded whole, as a new cluster's first batch | 1 | 7.9 s |
+
+- A full, calm batch took at most 29,347 bytes from a worker.
+- A batch that was a tenth full cost 15 to 16% of a full one.
+- The status asked for 193 to 298 such workers while these 128 kept every cadence.
+
+The same batch has cost nearly twice as much CPU on crowded hosts as on quiet ones. So [time your own machines](../docs/operating/benchmark.md#sizing-a-fleet).
+
+## Rows of `--circuit random`, against earlier versions
+
+The versions took turns, each in the shape that it picks, with whole uploads. **A row is proven hardly faster than at `0ae5b47`.** The table has seconds.
+
+| Job | Machines | `a6db99d` | `0ae5b47` | `9479e111` |
+|---|---|---|---|---|
+| 2^30 rows on BN254, in 1,024 slices. Each figure is one batch, just after a restart | 64 of 8 cores, Zen 4 with IFMA | | 25.3 | 24.7, 25.3, 26.0 |
+
+That row has too few batches to rank the versions, since most turns ran out of time. Its CPU was 10,566 s at `0ae5b47`, and then 10,967 to 11,363 s.
 
 ## The slowest batches on 128 machines
 

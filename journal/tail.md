@@ -3,7 +3,7 @@
 *2027-01-10.*
 
 **In the simulator, sixteen rollups with the circuit `rollup` nearly always keep every wait within 10 s on 72 machines, though the leader's zone turns slow and is then lost.** Of 20 seeds that nothing was tuned on, 19 did, and the other's worst wait was 10.13 s.
-Their worst waits average 8.8 s, and nothing was refused (`slots --faults zone --from 1000 --seeds 20`). No real fleet has run it.
+Their worst waits average 8.8 s, and nothing was refused (`slots --faults zone --from 1000 --seeds 20`). [A real fleet has since run it](target-run.md).
 The largest gain came from making [crowding](slowest-batches.md) a property of each batch. A lone batch's idle time fell by a third, and the aim was a half.
 
 ## The simulator

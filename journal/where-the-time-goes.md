@@ -3,7 +3,7 @@
 *2027-01-10.*
 
 **A calm full batch of `rollup` waits 4.6 s from its seal on 72 machines, which is 3.8 times the limit. Beside fifteen full rollups it waits 6.2 s, and with a zone gone up to 11.9 s.**
-The machines are busy, so the cure is less work for each. The long tail is a tenth of the wait, and neither the disk nor the network shows.
+[A later run](target-run.md) has the present figures. The machines are busy, so the cure is less work for each. The long tail is a tenth of the wait, and neither the disk nor the network shows.
 
 ## The questions that one machine cannot answer
 
