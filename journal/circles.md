@@ -25,7 +25,6 @@ Each imports only from those before it.
 Moves were not enough for the trait `Design`. The gadgets were generic over that trait, whose methods took the whole circuit. The part about rows is now the trait `Gates`, in `gadgets`, and `Design` adds the witnesses.
 `HAS_BRIDGE` moved from `Packable` to `Rules`, since a state needs the constant. The pinned keys, witnesses and stored bytes are as they were. The packer's speed was not timed again.
 
-## The scheduler is still exempt
+## The scheduler
 
-[A patch](attempts/scheduler-without-circles.patch) removes its circles, and the list of exemptions. The patch moves a dozen types, and gives two methods plainer arguments.
-All the scheduler's and the simulator's tests passed with it on `529721cb`. It was left out because the scheduler was still being changed for the release.
+Removing its circles moved a dozen types, and gave two methods plainer arguments. A simulated run of sixteen rollups, with every fault, has the same trace before and after. No crate is exempt now.

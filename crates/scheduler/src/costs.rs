@@ -5,7 +5,6 @@ use std::time::Duration;
 use tutti_protocol::{SliceId, TaskId, TaskSet};
 
 use crate::Workload;
-use crate::rounds::ProvingBatch;
 
 /// A report counts as at most this many times slower or faster than its forecast. A task that was paused says little
 /// about its worker's speed.
@@ -35,6 +34,17 @@ pub(crate) struct Costs {
     witness_limit_learned: Duration,
     /// The seconds that one core would take for a full batch, by each of the last two proofs. The latest comes first.
     batch_seconds: [Option<f32>; 2],
+}
+
+/// What a proven batch took.
+pub(crate) struct Proven {
+    pub slices: usize,
+    /// The cost of the tasks that this leader had reports of, and their time.
+    pub work: f32,
+    pub work_seconds: f32,
+    pub longest_witness: Duration,
+    /// Whether its witnesses needed a longer limit than they began with.
+    pub was_limit_raised: bool,
 }
 
 impl Costs {
@@ -155,16 +165,16 @@ impl Costs {
         self.batch_seconds.into_iter().flatten().reduce(f32::min)
     }
 
-    pub fn learn_from_proof(&mut self, proven: &ProvingBatch) {
+    pub fn learn_from_proof(&mut self, proven: Proven) {
         // If an earlier leader had most of the reports, the rest are too few to go by.
-        if proven.account.work > self.batch(proven.slices.len()) / 2.0 {
-            let seconds = proven.account.work_seconds / proven.account.work * self.whole_batch();
+        if proven.work > self.batch(proven.slices) / 2.0 {
+            let seconds = proven.work_seconds / proven.work * self.whole_batch();
             self.batch_seconds = [Some(seconds), self.batch_seconds[0]];
         }
         // Later witnesses get twice the longest of this batch. Workers report time by the clock, pauses included, so
         // only a batch that needed a longer limit raises it.
-        let mut needed = proven.tries.longest_witness * 2;
-        if !proven.tries.is_limit_raised() {
+        let mut needed = proven.longest_witness * 2;
+        if !proven.was_limit_raised {
             needed = needed.min(self.witness_limit_learned);
         }
         self.witness_limit_learned = needed.max(self.witness_limit_learned.mul_f32(WITNESS_LIMIT_DECAY));

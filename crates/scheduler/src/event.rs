@@ -7,7 +7,6 @@ use bytes::Bytes;
 use tutti_protocol::{EarlyReply, Hello, JobId, KeySetId, NamedKeys, Order, Report, SliceId, SliceReplies, Verdict};
 use tutti_records::{BatchId, Change, QueueName};
 
-use crate::workers::Worker;
 use crate::{Forwarded, Note, Refusal, Stats, Workload};
 
 /// One connection to a worker. The daemon numbers them, and never uses a number twice.
@@ -121,11 +120,6 @@ pub(crate) struct Outbox(pub Vec<Action>);
 impl Outbox {
     pub fn push(&mut self, action: Action) {
         self.0.push(action);
-    }
-
-    /// An order for a worker that is not connected is dropped: its inventory will show what it needs to be told.
-    pub fn send(&mut self, worker: &Worker, order: Order) {
-        self.0.extend(worker.link.map(|link| Action::Send(link, order)));
     }
 
     pub fn note(&mut self, note: Note) {

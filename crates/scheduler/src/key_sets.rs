@@ -5,56 +5,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Index;
-use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tutti_protocol::{KeySetId, NamedKeys, SrsId, TaskSet, TaskTable};
+use tutti_protocol::{KeySetId, NamedKeys, SrsId};
+use tutti_records::QueueRecord;
 
 use crate::costs::Costs;
 use crate::event::Outbox;
 use crate::placement::Placement;
-use crate::queue::Queues;
-use crate::{Action, Config};
-
-/// What the scheduler must know of a set of keys to prove with it. The coordinator learns it by opening the set.
-#[derive(Clone, Debug)]
-pub struct Workload {
-    /// The work on each slice.
-    pub tasks: Arc<TaskTable>,
-    /// One entry for each slice that needs a worker: how long it takes, where 1 is an ordinary slice.
-    pub slice_costs: Arc<[f32]>,
-    /// For each of those slices, the tasks that have nothing to do in it. They are run all the same.
-    pub empty_tasks: Arc<[TaskSet]>,
-    /// How many of those slices each of the circuit's smaller sizes has, the smallest first.
-    pub smaller_sizes: Arc<[u32]>,
-    /// The size of one slice's key on a worker's disk.
-    pub key_bytes: u64,
-    /// The size of a task of cost 1, as the points of a BN254 MSM that would take as long. It gives a first guess at
-    /// the time of a batch, until one has been measured.
-    pub msm_points: f32,
-}
-
-impl Workload {
-    /// `slices` slices of equal cost, each of 2^18 rows on BN254.
-    pub fn even(tasks: TaskTable, slices: u32) -> Workload {
-        let slice_costs = vec![1.0; slices as usize].into();
-        let empty_tasks = vec![TaskSet::NONE; slices as usize].into();
-        Workload {
-            tasks: Arc::new(tasks),
-            slice_costs,
-            empty_tasks,
-            smaller_sizes: [].into(),
-            key_bytes: 64 << 18,
-            msm_points: (1 << 18) as f32,
-        }
-    }
-
-    /// How many slices need a worker.
-    pub fn slices(&self) -> u32 {
-        self.slice_costs.len() as u32
-    }
-}
+use crate::{Action, Config, Settings, Workload};
 
 /// A set of keys that is in service.
 #[derive(Debug)]
@@ -86,11 +46,11 @@ pub(crate) struct KeySets {
 
 impl KeySets {
     /// Takes up the sets that the queues have in service, and drops the others.
-    pub fn follow(&mut self, queues: &Queues, workers: usize, config: &Config, out: &mut Outbox) {
+    pub fn follow(&mut self, queues: &[(&QueueRecord, &Settings)], workers: usize, config: &Config, out: &mut Outbox) {
         let mut records = Vec::new();
-        for queue in queues.iter() {
-            let sets = &queue.record.sets;
-            let is_background = queue.settings.deadline.is_none();
+        for (record, settings) in queues {
+            let sets = &record.sets;
+            let is_background = settings.deadline.is_none();
             records.extend(sets.in_service().map(|index| ((index != sets.current, is_background), &sets[index])));
         }
         records.sort_by_key(|&(importance, _)| importance);
@@ -122,7 +82,10 @@ impl KeySets {
             let sets = self.list.iter().filter(|set| set.keys.srs == srs).map(|set| (set.keys.id(), set.slices));
             let placement = self.placements.entry(srs).or_insert_with(|| Placement::new(srs, workers));
             placement.follow_sets(sets);
-            placement.share_among(queues.iter().filter(|queue| queue.current_srs() == srs).count(), config);
+            placement.share_among(
+                queues.iter().filter(|(record, _)| SrsId(record.sets[record.sets.current].srs) == srs).count(),
+                config,
+            );
         }
         self.tell_placements_the_costs();
     }

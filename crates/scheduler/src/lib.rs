@@ -55,15 +55,16 @@ mod rounds;
 mod scheduler;
 mod tuning;
 mod workers;
+mod workload;
 
 pub use agenda::{Agenda, KeyAction, Machine, TaskResult, Work};
 pub use config::{Config, Settings};
 pub use event::{Action, Event, Failure, LinkId, Outcome, Publication};
 pub use forwarding::Forwarded;
-pub use key_sets::Workload;
 pub use queue::why_chain_is_broken;
 pub use refusal::{Refusal, Refused, Shortage};
 pub use scheduler::{EARLIER_IDS_WAIT_MAX, Scheduler, Survey};
 pub use tuning::Tuning;
+pub use workload::Workload;
 // What the scheduler shows of itself goes out over the API as it is.
 pub use tutti_api::{Cause, Note, Snapshot, Stats, Summary, WorkerState};

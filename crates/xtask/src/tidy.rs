@@ -16,16 +16,13 @@ type Name = Vec<String>;
 /// The most re-exports that a name is followed through.
 const REEXPORTS_MAX: usize = 8;
 
-/// The libraries that are not yet held to this, since they still have modules whose types refer to each other.
-const EXEMPT: [&str; 1] = ["scheduler"];
-
-/// Checks each library in the folder `crates`, but for those in [`EXEMPT`].
+/// Checks each library in the folder `crates`.
 pub fn check(crates: &Path) -> Result<()> {
     let mut found = Vec::new();
     for entry in std::fs::read_dir(crates)? {
         let name = entry?.file_name().to_string_lossy().into_owned();
         let source = crates.join(&name).join("src");
-        if EXEMPT.contains(&name.as_str()) || !source.join("lib.rs").exists() {
+        if !source.join("lib.rs").exists() {
             continue;
         }
         let cycles = cycles(&read_crate(&source)?);

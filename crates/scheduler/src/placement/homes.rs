@@ -17,21 +17,12 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use tutti_protocol::SliceId;
 
 use super::Placement;
-use super::lanes::Lane;
+use super::lanes::{DueHome, Lane};
 use crate::Tuning;
 use crate::workers::{WorkerId, Workers};
 
 /// What a slice in an earlier lane counts for, against one in the lane that is being placed.
 const EARLIER_LANE_WEIGHT: f32 = 0.3;
-
-/// Where a slice belongs: where it started before a worker's absence moved it, or a newcomer that was promised it.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct DueHome {
-    pub home: WorkerId,
-    /// The worker that must be there first: the home itself, or one whose absence pushed this one along a chain.
-    pub awaited: WorkerId,
-    pub is_promised: bool,
-}
 
 impl Placement {
     /// Finds a home for each slice that has none. It also moves slices off overloaded workers: in every lane, or `only` in

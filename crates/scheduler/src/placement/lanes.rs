@@ -4,7 +4,6 @@
 use tutti_protocol::SliceId;
 
 use super::Placement;
-use super::homes::DueHome;
 use crate::Config;
 use crate::workers::WorkerId;
 
@@ -23,6 +22,15 @@ pub(super) struct Lane {
     pub homes: Vec<Option<WorkerId>>,
     /// By slice: the home that it goes to once some worker has returned, or has fetched the key.
     pub due_homes: Vec<Option<DueHome>>,
+}
+
+/// Where a slice belongs: where it started before a worker's absence moved it, or a newcomer that was promised it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct DueHome {
+    pub home: WorkerId,
+    /// The worker that must be there first: the home itself, or one whose absence pushed this one along a chain.
+    pub awaited: WorkerId,
+    pub is_promised: bool,
 }
 
 impl Placement {

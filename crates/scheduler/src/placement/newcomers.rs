@@ -9,7 +9,7 @@ use std::collections::BinaryHeap;
 use tutti_protocol::SliceId;
 
 use super::Placement;
-use super::homes::DueHome;
+use super::lanes::DueHome;
 use crate::workers::{WorkerId, Workers};
 
 impl Placement {

@@ -7,6 +7,7 @@
 
 mod batch;
 mod chain;
+mod history;
 mod priority;
 mod queues;
 
@@ -18,13 +19,13 @@ use tutti_records::{BatchId, KeySetIndex, QueueName, QueueRecord, Tips};
 
 use self::batch::{Batch, Saved, Stage};
 pub use self::chain::why_chain_is_broken;
+use self::history::History;
 pub(crate) use self::priority::LARGE_TIMES_MIN;
 use self::priority::Reservation;
 pub(crate) use self::queues::Queues;
 use crate::event::Outbox;
 use crate::key_sets::KeySets;
 use crate::rounds::ProvingBatch;
-use crate::scheduler::History;
 use crate::{Action, Config, Failure, Note, Outcome, Publication, Settings, Stats};
 
 /// The most open batches of one queue that get early work. A client needs one, and another while it replaces a lost

@@ -14,6 +14,7 @@ use tutti_api::Fit;
 use tutti_protocol::{NamedKeys, SrsId};
 use tutti_records::{KeySetRecord, QueueSettings};
 
+use super::counts::{Cadences, Demand, Speeds};
 use super::deadlines::{blocking, workers_for_deadlines};
 use super::{Scheduler, Survey};
 use crate::costs::Costs;
@@ -38,69 +39,6 @@ pub(super) enum Estimate {
     Least,
     /// So many will do at this pace. The margin is not added on top of what whole slices, or a shortage of memory, call for.
     Wanted { pace: f32 },
-}
-
-/// What one queue asks of the fleet. Times are in seconds.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Demand {
-    pub cadence: f32,
-    pub deadline: f32,
-    pub slices: u32,
-    /// The time of one batch on a single worker like the live ones.
-    pub worker_time: f32,
-    /// The share of that time which comes before the seal, going by the queue's last proof.
-    pub early_share: f32,
-    /// A more urgent batch may have to wait this long for a worker, since a task is never interrupted.
-    pub longest_task: f32,
-    /// The workers that the queue would need for its cadence if it were alone. That allows for their memory.
-    pub workers_alone: u32,
-    /// The workers that it takes to hold one copy of every key.
-    pub workers_for_keys: u32,
-}
-
-impl Demand {
-    /// How many workers the queue keeps busy on average.
-    pub fn workers_busy(&self) -> f32 {
-        self.worker_time / self.cadence
-    }
-
-    /// The time of the queue's work that can fall due within a window.
-    pub fn due_within(&self, window: f32) -> f32 {
-        let batches = (((window - self.deadline) / self.cadence).floor() + 1.0).max(0.0);
-        batches * self.worker_time * (1.0 - self.early_share)
-    }
-}
-
-/// What some queues' cadences take together.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Cadences {
-    queues: u32,
-    /// The most that one of them would need alone.
-    workers_alone: u32,
-    workers_busy: f32,
-}
-
-impl Cadences {
-    fn with(self, demand: &Demand) -> Cadences {
-        Cadences {
-            queues: self.queues + 1,
-            workers_alone: self.workers_alone.max(demand.workers_alone),
-            workers_busy: self.workers_busy + demand.workers_busy(),
-        }
-    }
-
-    fn workers(self) -> u32 {
-        self.workers_alone.max(if self.queues < 2 { 0 } else { self.workers_busy.ceil() as u32 })
-    }
-}
-
-/// How quick the live workers are likely to be with the keys of one SRS. A pace here is in seconds for a point of an MSM.
-#[derive(Debug, Default)]
-pub(super) struct Speeds {
-    points_per_second: f32,
-    mean_pace: f32,
-    /// Each worker of the census's sample: its cores and its pace.
-    sample: Vec<(f32, f32)>,
 }
 
 impl Scheduler {

@@ -2,44 +2,14 @@
 
 use std::rc::Rc;
 
-use rustc_hash::FxHashMap;
 use tutti_protocol::{KeySetId, SliceId};
 
 use super::Survey;
-use crate::workers::{Worker, WorkerId};
+use super::counts::{Census, Coverage};
+use crate::workers::Worker;
 
 /// The most workers in the sample. Only the effects of memory and of whole slices are estimated from it.
 const SAMPLE_MAX: usize = 32;
-
-/// What one pass over the workers finds.
-#[derive(Debug, Default)]
-pub(super) struct Census {
-    pub alive: u32,
-    /// Those of the live workers.
-    pub cores: u32,
-    /// The workers that count towards those that a new batch needs, whatever its keys.
-    counted: u32,
-    pub quarantined: u32,
-    /// Whether a connected worker has yet to answer its first probe.
-    is_any_new: bool,
-    /// Live workers, spread evenly over the fleet's sizes of machine.
-    pub sample: Vec<WorkerId>,
-    /// By set of keys: the connected workers that cannot prove with it, or have other trouble with it.
-    troubled: FxHashMap<KeySetId, Vec<WorkerId>>,
-}
-
-/// How well the workers that can prove with some keys cover their slices. Each list is in order.
-#[derive(Debug, Default)]
-pub(super) struct Coverage {
-    /// The slices that no worker holds which counts for admission.
-    unserved: Vec<SliceId>,
-    /// The slices that have no live holder, and those that have one.
-    with_copies: [Vec<SliceId>; 2],
-    /// How many keys the workers can hold between them.
-    room: usize,
-    /// How many keys the live workers have still to fetch.
-    pub keys_missing: u32,
-}
 
 impl Survey<'_> {
     pub(super) fn census(&self) -> &Census {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use super::capacity::Demand;
+use super::counts::Demand;
 
 /// A queue that seals more often than this in the longest cadence is taken to have a batch in hand at every moment.
 const SEALS_FORESEEN_MAX: f32 = 8.0;

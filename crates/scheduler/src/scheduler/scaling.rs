@@ -10,7 +10,8 @@ use tutti_protocol::KeySetId;
 use tutti_records::{LoadRecord, QueueLoad};
 
 use super::admission::left_after_zone_loss;
-use super::capacity::{Demand, Estimate, sealed_and_proven_sizes};
+use super::capacity::{Estimate, sealed_and_proven_sizes};
+use super::counts::Demand;
 use super::deadlines::{at_busiest_moment, blocking, workers_for_deadlines};
 use super::{Scheduler, Survey};
 use crate::Settings;

@@ -14,8 +14,7 @@ use tutti_protocol::{KeySetId, SrsId};
 use tutti_records::QueueName;
 
 use super::Scheduler;
-use super::capacity::{Cadences, Demand, Speeds};
-use super::census::{Census, Coverage};
+use super::counts::{Cadences, Census, Coverage, Demand, Speeds};
 use crate::queue::Queue;
 
 /// Answers questions about a scheduler, and remembers what the answers share. It borrows the scheduler, so nothing that it

@@ -3,32 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use bytes::Bytes;
-use tutti_protocol::{KeySetId, RunId, Tag};
+use tutti_protocol::{KeySetId, Tag};
 
+use super::signs::{Control, CrashStreak};
 use super::{Worker, WorkerId, Workers};
 
 /// A sound worker may run out of time on a slice that is slower than any before. The next batch's limit allows for that.
 const BATCHES_MIN: u32 = 3;
 /// A worker is passed over for as long as its streak has lasted, up to this. So one that is mended comes back by itself.
 const PASSED_OVER_MAX: Duration = Duration::from_secs(900);
-
-/// The proven batches of one set of keys that a worker has crashed on, since it last built a witness of one.
-#[derive(Clone, Debug)]
-pub(crate) struct CrashStreak {
-    batches: u32,
-    began_at: Duration,
-    passed_over_until: Duration,
-    pub control: Control,
-}
-
-/// A slice of a proven batch that a worker has crashed on. If the worker builds it after all, it has been mended.
-#[derive(Clone, Debug)]
-pub(crate) struct Control {
-    pub run: RunId,
-    pub input: Bytes,
-    pub was_sent: bool,
-}
 
 impl Workers {
     /// A batch with these keys has been proven.

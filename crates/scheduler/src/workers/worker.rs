@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use tutti_protocol::{Ability, JobId, KeySetId, NamedKeys, RunId, SrsId, Tag, TaskId, Usage};
+use tutti_protocol::{Ability, JobId, KeySetId, NamedKeys, Order, RunId, SrsId, Tag, TaskId, Usage};
 
-use super::crashing::CrashStreak;
-use super::detector::Contact;
+use super::signs::{Contact, CrashStreak};
 use super::slow_zones::AnswerTimes;
 use super::speed::Pace;
-use crate::LinkId;
+use crate::event::Outbox;
+use crate::{Action, LinkId};
 
 const PROBLEMS_MAX: usize = 16;
 const PROBLEM_CHARS_MAX: usize = 300;
@@ -301,6 +301,13 @@ impl Worker {
     /// Whether it can be counted on for later batches.
     pub fn is_staying(&self) -> bool {
         self.is_alive() && !self.is_draining
+    }
+}
+
+impl Outbox {
+    /// An order for a worker that is not connected is dropped: its inventory will show what it needs to be told.
+    pub fn send(&mut self, worker: &Worker, order: Order) {
+        self.0.extend(worker.link.map(|link| Action::Send(link, order)));
     }
 }
 
