@@ -1,6 +1,6 @@
 # Checks of the promises
 
-**The latest check, of fd0119f6, lost no batch and met no wrong answer.** A model made it, which had written none of Tutti's code. It is internal to the project, and is no audit.
+**The latest check, of 53aa98bd, lost no batch and met no wrong answer.** A model made it, which had written none of Tutti's code. It is internal to the project, and is no audit.
 *Held* means that nothing broke the promise in the cases named, and not that nothing can. [The earlier checks](#earlier-checks) follow it.
 
 ## The latest check
@@ -9,36 +9,43 @@
 
 A recorder kept every request and answer while nodes failed under load, and a judge then held that record against [the promises](../docs/concepts/promises.md).
 Both are outside this repository, and share no code with [the harness](../harness/README.md). Each node was a process, with four workers to a cluster.
-Six clusters ran at once for seven minutes, on one host of 32 cores whose load was between 29 and 243. The bucket was a mock.
+Six clusters ran at once for seven minutes, on one host of 32 cores whose load was between 21 and 59. The bucket was a mock.
 
 - **Queues.** There were 18. Two had `rollup`, for 4 and 12 operations on BLS12-381. Two had a circom circuit whose bodies of 2.5 MB can be resumed, and the rest had `random`.
   No two bodies were alike, so a proof's public inputs showed whose it was.
 - **Writers** sent whole, open, broken and resumed uploads, by id, by idempotency key and with neither. They hung up at the seal, raced for an id, repeated old uploads, cancelled and rewound.
   Some batches were invalid, malformed or spliced from two bodies. Some went through `tutti submit -`.
 - **Readers** asked every coordinator for batches, lists, streams and the status. At the end they read every outcome from each, and found out whose body each id had.
-- **Faults** were of 42 kinds. Nodes were killed, paused and cut off, and links were lossy, narrow or one-way. Workers lied or hung, and keys left the store.
+- **Faults** were of 43 kinds. Nodes were killed, paused and cut off, and links were lossy, narrow or one-way. Workers lied or hung, and keys left the store.
   Mirrors, members and the archive were old, empty or damaged, the mirrors were nearly full, and the bucket failed, stalled or wrote late.
   Both groups of copies were emptied, and restored from a backup that was fresh or some seconds old.
 - **Aimed faults** came from reading the code. An upload was resumed under the next leader, and one group forgot just after its 202. The leader died with most workers while one lied, which left only
   forwarded replies. The archive, or both standbys, went back behind a paused leader. Only the last member to start remembered the latest writes.
 
-The judge makes three allowances, all after a restore. An id may show as lost if it had no outcome when the backup began: 174 did. Such an id shows so at once, while earlier batches still wait, and
+The judge makes three allowances, all after a restore. An id may show as lost if it had no outcome when the backup began: 270 did. Such an id shows so at once, while earlier batches still wait, and
 the judge takes that for no publication. For a minute, the backlog may pass its bound by three.
 
-### Runs on fd0119f6
+### Runs on 53aa98bd
 
 | Seed | Coordinators | Archive | Requests | Batches | Proofs | Faults | Restores | Violations |
 |---|---|---|---|---|---|---|---|---|
-| 2101 | 1 | folder | 17,177 | 959 | 798 | 71 | 5 | none |
-| 2102 | 1 | bucket | 16,102 | 1,059 | 879 | 68 | 4 | none |
-| 2103 | 1 | members | 17,147 | 915 | 778 | 69 | 4 | none |
-| 2104 | 3 | folder | 21,768 | 909 | 793 | 63 | 2 | none |
-| 2105 | 3 | bucket | 21,785 | 1,097 | 925 | 66 | 2 | none |
-| 2106 | 3 | members | 20,408 | 1,001 | 860 | 55 | 2 | none |
+| 3101 | 1 | folder | 18,439 | 1,361 | 1,177 | 88 | 6 | none |
+| 3102 | 1 | bucket | 16,443 | 1,234 | 1,077 | 82 | 5 | none |
+| 3103 | 1 | members | 16,625 | 1,180 | 1,034 | 82 | 5 | none |
+| 3104 | 3 | folder | 24,056 | 1,408 | 1,196 | 83 | 3 | none |
+| 3105 | 3 | bucket | 22,264 | 1,316 | 1,157 | 77 | 3 | none |
+| 3106 | 3 | members | 22,807 | 1,359 | 1,153 | 74 | 2 | none |
 
-The frozen verifier accepted all 821 proofs of `rollup`, all 373 of the circom circuit, and a sample of 544 of the 3,839 of `random`. `tutti verify` accepted all 5,033.
+The frozen verifier accepted all 1,100 proofs of `rollup`, all 495 of the circom circuit, and a sample of 997 of the 5,199 of `random`. `tutti verify` accepted all 6,794.
 
-Shorter runs, with three coordinators and with keys and credentials from b62683e7, were aimed mostly at what had changed since that commit. The frozen verifier accepted a sample of 60 proofs from each.
+That commit holds a coordinator's own pause against no archive. So three more runs, 3201 to 3203, paused a coordinator 41 times for 4.5 to 7 s, with requests waiting. They had 833 batches and no violation,
+and the frozen verifier accepted a sample of 120 proofs. With the archive up, none of 66 waiting reads got 503. With it down, nothing was saved.
+**With an archive that hung, 21 waiting reads got no answer in 10 s,** though new requests got 503 about 2 s after the pause. By the code, such a read waits for two checks of 5 s each.
+
+### Shorter runs on fd0119f6
+
+That program lacks only the change above. These runs had three coordinators, and keys and credentials from b62683e7. They were aimed mostly at what had changed since b62683e7.
+The frozen verifier accepted a sample of 60 proofs from each.
 
 | Seed | Archive | Aimed at | Batches | Faults | Violations |
 |---|---|---|---|---|---|
@@ -53,7 +60,7 @@ One more case packed 500 operations of `rollup` with and without the keys. Both 
 
 ### Planted faults
 
-The judge makes 38 kinds of check. The records of 2101 and 2106 were each spoilt in 49 ways, one at a time, and at least once for each kind. **The judge named the right kind all 98 times.**
+The judge makes 38 kinds of check. The records of 3101 and 3106 were each spoilt in 49 ways, one at a time, and at least once for each kind. **The judge named the right kind all 98 times.**
 The spoilt records had, among others: a lost batch, an id given out twice, a refused upload that was saved, a repeat that was saved again, a spliced upload, a changed outcome, a proof with a flipped bit,
 a proof of another batch, a list out of order, a stale 404, a proof that left the chain, and a cancelled batch that was proven. The faults were planted in the record, and not in the program.
 
@@ -63,25 +70,25 @@ The numbers are those of [the 25 main promises](../docs/concepts/promises.md#the
 
 | | Promise | Result | Evidence, and what is missing |
 |---|---|---|---|
-| 1 | A batch with an id is never lost, and gets an outcome | held in the runs; **broken** by known limits | All 5,940 ids had an outcome on every coordinator. A batch that crashes its circuit can wait for an operator, with one worker left or with no example |
+| 1 | A batch with an id is never lost, and gets an outcome | held in the runs; **broken** by known limits | All 7,858 ids had an outcome on every coordinator. A batch that crashes its circuit can wait for an operator, with one worker left or with no example |
 | 2 | Ids have no gaps, and none is given out twice | held | Each id was one upload's, or was skipped by a restore |
-| 3 | A refusal saves nothing, and a repeat no second batch | held | Each saved batch had a sealed try that was not refused, and that began before its id first showed. 6,481 repeats |
-| 4 | A resumed upload is exactly its client's body | held | 185 resumed uploads got 202, and none of 45 splices did |
-| 5 | An outcome never changes, and a backup holds it | held | 19 restores kept every outcome that their backups should have had |
+| 3 | A refusal saves nothing, and a repeat no second batch | held | Each saved batch had a sealed try that was not refused, and that began before its id first showed. 6,756 repeats |
+| 4 | A resumed upload is exactly its client's body | held | 236 resumed uploads got 202, and none of 59 splices did |
+| 5 | An outcome never changes, and a backup holds it | held | 24 restores kept every outcome that their backups should have had |
 | 6 | Each proof verifies, and is for exactly its batch | held | The verifiers, as above. Each proof had its own body's inputs, and its size's key |
-| 7 | Outcomes are published in order | held | Lists, streams and reads, through about 300 terms. No epoch fell or had two leaders |
-| 8 | No answer is stale | held | No read showed less than an answer that had ended before it began, nor did any of 4,469 answers of 404 |
-| 9 | Only a batch's own fault fails it | held | Each of 796 failures was an invalid batch, a cancel or a broken chain. No invalid batch was proven |
+| 7 | Outcomes are published in order | held | Lists, streams and reads, through about 370 terms. No epoch fell or had two leaders |
+| 8 | No answer is stale | held | No read showed less than an answer that had ended before it began, nor did any of 4,539 answers of 404 |
+| 9 | Only a batch's own fault fails it | held | Each of 955 failures was an invalid batch, a cancel or a broken chain. No invalid batch was proven |
 | 10 | Proofs chain | held | Every proof of `rollup`, with replays and both kinds of rewind |
-| 11 | A cancelled batch gets no proof | held | 432 cancels got 200 |
-| 12 | An old or empty disk catches up first | held | All of the above held through those faults, and `tutti ledger status` passed within 17 s of each, after `tutti ledger mend` for damage. No power was cut, no memory was put back, and no clock was set |
-| 13 | The cluster works without a zone, and mends itself | held | A new batch was proven within 5 s during each of 78 faults that should not stop it, and within 10 s after each of the 392 faults |
-| 14 | A leader is replaced within a second | held in the runs; **broken** by a known issue | With the shorter runs, 41 dead leaders were replaced within 0.3 s, and 14 paused or cut-off ones within 0.5 s. A full buffer of over 0.6 s takes longer |
-| 15 | A stalled worker holds no round, and only its share is redone | held; the second part is not decided | Batches were proven while a worker stayed frozen. All 40 quarantines were of workers that had lied in the minute before. Repeated work was not counted |
+| 11 | A cancelled batch gets no proof | held | 442 cancels got 200 |
+| 12 | An old or empty disk catches up first | held | All of the above held through those faults, and `tutti ledger status` passed within 12 s of each, after `tutti ledger mend` for damage. No power was cut, no memory was put back, and no clock was set |
+| 13 | The cluster works without a zone, and mends itself | held | A new batch was proven within 3 s during each of 95 faults that should not stop it, and within 9 s after each of the 486 faults |
+| 14 | A leader is replaced within a second | held in the runs; **broken** by a known issue | The 9 dead leaders that were timed were replaced within 0.1 s, and the 11 paused or cut-off ones within 0.4 s. A full buffer of over 0.6 s takes longer |
+| 15 | A stalled worker holds no round, and only its share is redone | held; the second part is not decided | Batches were proven while a worker stayed frozen. All 45 quarantines were of workers that had lied in the minute before. Repeated work was not counted |
 | 16 | No batch crashes a node, or delays another queue | held; the delays are not decided | No node panicked or exited. Other queues went on while one's keys were missing. No batch was poisoned, no layout was endless, and no neighbour was timed |
 | 17 | Nodes, keys, queues and credentials change with no stop | held | Rolling restarts, queues that came and went, the rotations of 2201 and the changes of keys of 2206 failed no batch. No token was replaced, and pauses were not timed |
-| 18 | A proof and a worker's bytes are bounded | held when calm; **broken** by known issues | The kernel counted 0.9 to 1.5 kB for a slice, at 2^6 to 2^14 rows. Wrong replies, and fetching many keys, can take a worker past 4 KiB |
-| 19 | Too few workers or a full backlog get a refusal with a hint | held | None of 93 new uploads was saved with too few workers. All 9,014 answers of 429 and 503 had a hint, whose honesty was not judged |
+| 18 | A proof and a worker's bytes are bounded | held when calm; **broken** by known issues | The kernel counted 1.0 to 1.6 kB for a slice, at 2^6 to 2^14 rows. Wrong replies, and fetching many keys, can take a worker past 4 KiB |
+| 19 | Too few workers or a full backlog get a refusal with a hint | held | None of 116 new uploads was saved with too few workers, or with the archive down. All 6,213 answers of 429 and 503 had a hint, whose honesty was not judged |
 | 20 | No verifier accepts a false proof | not decided | No forgery was tried |
 | 21 | `payments` and circom admit only what is valid | not decided | `payments` did not run, and every circom batch was valid |
 | 22 | `rollup` admits only signed, funded operations | not decided | Batches with a bad signature, nonce or balance failed, but only honest provers met them |
@@ -93,7 +100,7 @@ Size and speed are not decided either, since the circuits were tiny. [The figure
 
 ### Runs on the way
 
-These are all the other runs. Only 1101 to 1106 had their proofs verified. No violation was the program's, but some changed the recorder or the judge.
+These are all the other runs. Only 1101 to 1106 and 2101 to 2106 had their proofs verified. No violation was the program's, but some changed the recorder or the judge.
 
 | Seeds | Commit | Aimed at | Batches | Result |
 |---|---|---|---|---|
@@ -106,6 +113,7 @@ These are all the other runs. Only 1101 to 1106 had their proofs verified. No vi
 | 1301 | 529721cb | 400 queues | | **The recorder crashed** |
 | 1302 | 529721cb | keys on loan | 448 | **One queue stood still** until its folder came back. The only coordinator with its keys had been killed a second after the others started empty, which no promise covers. Later runs do not kill it |
 | 1303, 1304 | 529721cb | changes of version, and 400 queues | 7,828 | none |
+| 2101 to 2106 | fd0119f6 | the six clusters, with 392 faults, at a load of up to 243 | 5,940 | none |
 
 ### Tests that changed since b62683e7
 
@@ -113,7 +121,7 @@ The same model read each test that was changed or removed.
 
 | Test | Is the new one as strict? |
 |---|---|
-| `sixteen_rollups_lose_the_leaders_zone_at_their_peak_and_only_the_largest_falls_behind` | **No.** On cores 1.2 times slower it allowed no refusal, and now allows any number, in any queue. The three refusals there follow [the rule of admission](../docs/internals/scheduling.md), so they are no bug, but the earlier scheduler refused none in that case. Three new cases at 1.12 allow none |
+| `sixteen_rollups_lose_the_leaders_zone_at_their_peak_and_only_the_largest_falls_behind` | **Slightly weaker.** On cores 1.2 times slower it allowed no refusal, and now lets one batch of the largest rollup be refused. That refusal follows [the rule of admission](../docs/internals/scheduling.md), so it is no bug, but the earlier scheduler refused none in that case. Three new cases at 1.12 allow none |
 | `crowded_load`, `probe_overdue_factor` | Yes: they demand gains of 20% and 50%, in place of 5%. But their cases are made to suit, so neither shows a gain under an ordinary load any more |
 | `a_layout_that_never_ends_hangs_no_worker` | Stricter: the worker's one thread must prove another queue's batch meanwhile |
 | The two expected failures of a crashing batch that waits | The same behaviour is pinned, now as right and not as a bug. The program did not change, and promise 1 still has no such exception |
