@@ -175,3 +175,10 @@ Perhaps heartbeats that were queued on the path covered the first pause. What ea
   In two pairs of runs, the median wait was 0.44 to 0.87 s, and 0.34 to 0.51 s at `ea3bf4f1`. The likely cause of that rise is that [a second member checks each read](bugs/a-member-that-skipped-a-write-was-believed.md).
 - **A processor that runs a fifth of the time, in slices of 4 ms.** That adds less than the least gain of 40 ms, though it took a save from 0.17 to 0.59 s on a busy host.
   A probe that computes would see that, but would also take a busy leader for a slow one.
+
+## A coordinator that was paused blamed the archive
+
+A test failed once on a crowded machine: a standby woke from a pause of 5 s, read the upload that had waited, and answered 503, since the archive had "not answered for 5 s". The standby had not asked it.
+The archive's silence now counts only the time for which the process has run, as a leader's silence already did. `a_coordinator_that_has_itself_stood_still_accuses_no_archive` forces that race.
+
+In 41 long pauses of real processes, all 66 waiting reads were then answered while the archive was up. The price shows when the archive really hangs too: 21 reads that had waited got no answer within 10 s, while new requests got 503 after about 2 s.

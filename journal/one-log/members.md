@@ -64,6 +64,7 @@ lost, repeated, or held across restarts. Every answer must fit the committed ent
 have every blob. After the storm all members must agree, and keep no other files. `MEMBERS_SEEDS=FIRST..END` plays other seeds.
 
 After the last of those fixes, seeds 200,000 to 249,999 ran once, with five members in each fifth thousand. CI plays 900 others. After the ledger's second check, 10,000 new seeds from 1,000,000 on passed with three members, and 10,000 with five.
+On the code of release 0.2.0, seeds 2,000,000 to 2,049,999 passed too, a fifth of them with five members.
 
 | Members; spoilt disks at once | Seeds | Answers checked | Kills | Spoilt disks | Failures |
 |---|---|---|---|---|---|
