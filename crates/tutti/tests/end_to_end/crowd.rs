@@ -21,9 +21,10 @@ async fn a_crowd_shares_its_keys_files_and_proves_at_a_lower_priority_than_it_an
     assert!(keys.into_iter().any(|key| key.metadata().is_ok_and(|file| file.nlink() > 2)));
 
     let worker = Process::new(cluster.pid("worker-0") as i32).unwrap();
-    // A thread of the blocking pool may end while they are listed. The reader of an executor's errors inherits its priority.
-    for thread in worker.tasks().unwrap().filter_map(|thread| thread.ok()?.stat().ok()).filter(|it| it.comm != "stderr")
-    {
+    // A thread of the blocking pool may end while they are listed. The reader of an executor's errors inherits its
+    // priority from whichever thread starts it, and so does the brief thread of each layout.
+    let threads = worker.tasks().unwrap().filter_map(|thread| thread.ok()?.stat().ok());
+    for thread in threads.filter(|it| !matches!(&*it.comm, "stderr" | "layout")) {
         let nice = if matches!(&*thread.comm, "prove" | "keys") { 19 } else { worker.stat().unwrap().nice };
         assert_eq!(thread.nice, nice, "{}", thread.comm);
     }
