@@ -53,7 +53,11 @@ pub(crate) struct Counts {
 
 impl LinkedWorkers {
     pub fn new(data_dir: &Path) -> Self {
-        Self { unwritten_note: Some(data_dir.join("ledger-in-use")).filter(|note| !note.exists()), ..Self::default() }
+        let is_written = |note: &PathBuf| note.try_exists().is_ok_and(|exists| exists); // Writing it again does no harm.
+        Self {
+            unwritten_note: Some(data_dir.join("ledger-in-use")).filter(|note| !is_written(note)),
+            ..Self::default()
+        }
     }
 
     pub fn add<'a>(&'a self, worker: &'a str, certificate_expires: OffsetDateTime) -> Entry<'a> {

@@ -8,7 +8,7 @@ use std::path::Path;
 use tempfile::NamedTempFile;
 
 use crate::private::OWNER_ONLY;
-use crate::{folder_of, follow_links};
+use crate::{folder_of, follow_links, found, is_dir};
 
 /// What a new file gets, less the umask.
 const READ_AND_WRITE: u32 = 0o666;
@@ -32,11 +32,10 @@ pub fn replace(path: &Path, bytes: &[u8], access: Access) -> io::Result<()> {
 /// [`replace`], with whatever `fill` writes to an empty file.
 pub fn replace_with(path: &Path, access: Access, fill: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
     let path = follow_links(path);
-    let old = match path.metadata() {
-        Ok(old) if old.is_file() => Some(old.permissions()),
-        Ok(_) => return Err(io::Error::other("it is not a regular file")),
-        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        Err(error) => return Err(error),
+    let old = match found(path.symlink_metadata())? {
+        Some(old) if old.is_file() => Some(old.permissions()),
+        Some(_) => return Err(io::Error::other("it is not a regular file")),
+        None => None,
     };
     write_in_one_step(&path, access, old.filter(|_| access == Access::Usual), fill)
 }
@@ -111,8 +110,13 @@ pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
 
 /// Makes a folder, and those above it, if they are missing, durably.
 pub fn create_folder(path: &Path) -> io::Result<()> {
-    let is_missing = |folder: &&Path| !folder.as_os_str().is_empty() && !folder.is_dir();
-    let missing = Vec::from_iter(path.ancestors().take_while(is_missing));
+    let mut missing = Vec::new();
+    for folder in path.ancestors() {
+        if folder.as_os_str().is_empty() || is_dir(folder)? {
+            break;
+        }
+        missing.push(folder);
+    }
     fs::create_dir_all(path)?;
     missing.into_iter().try_for_each(|made| sync_folder(folder_of(made)))
 }

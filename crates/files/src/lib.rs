@@ -8,6 +8,7 @@
 //! | write a file that the program named | [`replace`], or [`replace_own`] for a secret or a cached copy |
 //! | write such a file in parts, and name it at the end | [`Draft`] |
 //! | read text or JSON that a person or another program wrote | [`text`], [`json`] |
+//! | learn whether a file is there | [`exists`], [`look`], [`entries`], or [`found`] around another call |
 //! | tell a pipe's end from its writer's death | [`Ending`] |
 //!
 //! After a crash, a power cut or a full disk, a file holds its old contents or the new, whole. A user's symbolic link
@@ -36,6 +37,7 @@ mod error;
 pub mod json;
 mod names;
 mod output;
+mod presence;
 pub mod private;
 pub mod text;
 mod transaction;
@@ -46,4 +48,5 @@ pub use ending::{END_MARK, Ending, Piece, Progress};
 pub use error::Error;
 pub use names::{folder_of, follow_links, place_of};
 pub use output::{Output, Sink, is_standard_output_discarded};
+pub use presence::{Unknown, entries, exists, found, is_dir, is_file, look};
 pub use transaction::Transaction;

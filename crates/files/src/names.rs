@@ -8,7 +8,8 @@ use std::path::{Component, Path, PathBuf};
 /// As many as Linux follows.
 const LINKS_MAX: usize = 40;
 
-/// Where `path` leads if it is a symbolic link, even if nothing is there yet.
+/// Where `path` leads if it is a symbolic link, even if nothing is there yet. A link that cannot be read is where this
+/// ends, so whoever changes that file must refuse a link.
 pub fn follow_links(path: &Path) -> PathBuf {
     names_of(path).last().expect("the path itself is the first")
 }

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 
 use crate::error::cannot_write;
 use crate::names::{is_same_file, names_of};
-use crate::{Access, Error, folder_of, place_of, private, replace};
+use crate::{Access, Error, folder_of, is_file, place_of, private, replace};
 
 /// Where a result goes. Making one opens and changes nothing.
 #[derive(Clone, Debug)]
@@ -84,7 +84,7 @@ impl Output {
 
     /// Whether this is a stream that a shell has redirected to `file`, by any of that file's hard links.
     pub fn is_redirected_to(&self, file: &Path) -> bool {
-        self.is_stream() && file.is_file() && is_same_file(self.metadata(), file.metadata())
+        self.is_stream() && self.place().is_some() && is_same_file(self.metadata(), file.metadata())
     }
 
     /// Writes a whole result.
@@ -113,7 +113,7 @@ impl Output {
         // What is printed later must not write over the result, so the two share one position in the file.
         let mut stream = if self.is_standard_output() {
             duplicate(io::stdout())?
-        } else if self.name.is_file() && is_same_file(self.metadata(), metadata_of(io::stderr())) {
+        } else if is_file(&self.name)? && is_same_file(self.metadata(), metadata_of(io::stderr())) {
             duplicate(io::stderr())?
         } else {
             File::options().append(true).open(&self.name)?

@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
-use std::io::Read;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use tutti_files::is_dir;
 use tutti_records::{Digest, LastIds};
 use tutti_store::{Folder, PlaceError, Store};
 
@@ -59,7 +60,7 @@ enum Find {
 
 /// Whether this file, folder or bucket holds data of an earlier program, and no new ledger.
 pub async fn is_old(place: &str, open: Open) -> Result<bool> {
-    let is_store = place.contains("://") || Path::new(place).is_dir();
+    let is_store = place.contains("://") || is_dir(place).map_err(io::Error::from).at(place)?;
     if is_store && tutti_ledger::admin::label(&*store_at(place, open)?).await?.is_some() {
         return Ok(false);
     }
@@ -132,7 +133,7 @@ async fn look(place: &str, open: Open) -> Result<Vec<Find>> {
     if place.contains("://") {
         let shelves = Shelf::all_in(place, store_at(place, open)?).await.at(place)?;
         Ok(Vec::from_iter((!shelves.is_empty()).then_some(Find::Shelves(shelves))))
-    } else if path.is_dir() {
+    } else if is_dir(path).map_err(io::Error::from).at(place)? {
         look_in_folder(path).await.at(place)
     } else {
         Ok(Vec::from_iter(look_at_file(path).at(place)?))
@@ -174,7 +175,7 @@ fn look_at_file(path: &Path) -> Result<Option<Find>, Flaw> {
     } else if start.get(bbolt::HEADER_BYTES..).is_some_and(|rest| rest.starts_with(&bbolt::MAGIC)) {
         Some(Find::Member(path.into()))
     } else {
-        read_mark(path).is_ok().then(|| Find::Mark(path.into()))
+        mark_if_any(path)?.map(|_| Find::Mark(path.into()))
     })
 }
 
@@ -182,26 +183,42 @@ fn look_at_file(path: &Path) -> Result<Option<Find>, Flaw> {
 /// hold a new mark instead. With neither, they are those of the folder's database. A ledger that lacks these ids would give
 /// them out again.
 pub fn marked_ids(data_dir: &Path, mark_file: Option<&Path>) -> Result<LastIds> {
-    let own = Some(data_dir.join(MARK_FILE)).filter(|own| own.exists() && Some(&**own) != mark_file);
-    let own = own.map(|own| read_mark(&own).at(&own.display().to_string())).transpose()?;
-    let marks = Vec::from_iter(own.into_iter().chain(mark_file.and_then(|file| read_mark(file).ok())));
-    let database = data_dir.join(EMBEDDED_FILE);
-    if marks.is_empty() && database.exists() {
-        let name = database.display().to_string();
+    let (own, database) = (data_dir.join(MARK_FILE), data_dir.join(EMBEDDED_FILE));
+    let (own_name, name) = (own.display().to_string(), database.display().to_string());
+    let mut marks = Vec::new();
+    if Some(&*own) != mark_file && own.try_exists().at(&own_name)? {
+        marks.push(read_mark(&own).at(&own_name)?);
+    }
+    if let Some(file) = mark_file {
+        marks.extend(mark_if_any(file).at(&file.display().to_string())?);
+    }
+    if marks.is_empty() && database.try_exists().at(&name)? {
         return Ok(embedded::open(&name, &database).at(&name)?.map(|old| old.head.last_ids()).unwrap_or_default());
     }
     Ok(marks.iter().flat_map(|mark| mark.last_ids.iter()).collect())
 }
 
-/// Whether an earlier program has left a ledger or a mark in a coordinator's data folder.
+/// Whether an earlier program may have left a ledger or a mark in a coordinator's data folder.
 pub fn has_old_data(data_dir: &Path) -> bool {
-    [EMBEDDED_FILE, MARK_FILE].iter().any(|name| data_dir.join(name).exists())
+    [EMBEDDED_FILE, MARK_FILE].iter().any(|name| data_dir.join(name).try_exists().unwrap_or(true))
 }
 
 fn read_mark(path: &Path) -> Result<Mark, Flaw> {
+    decode_mark(&start_of(path)?)
+}
+
+/// `None` if the file is missing, or holds something else.
+fn mark_if_any(path: &Path) -> io::Result<Option<Mark>> {
+    Ok(tutti_files::found(start_of(path))?.and_then(|bytes| decode_mark(&bytes).ok()))
+}
+
+fn start_of(path: &Path) -> io::Result<Vec<u8>> {
     let mut bytes = Vec::new();
-    File::open(path)?.take(MARK_BYTES_MAX).read_to_end(&mut bytes)?;
-    decode::<(Digest, Mark)>("the mark", &bytes).map(|(_verifying_key, mark)| mark)
+    File::open(path)?.take(MARK_BYTES_MAX).read_to_end(&mut bytes).map(|_| bytes)
+}
+
+fn decode_mark(bytes: &[u8]) -> Result<Mark, Flaw> {
+    decode::<(Digest, Mark)>("the mark", bytes).map(|(_verifying_key, mark)| mark)
 }
 
 fn store_at(place: &str, open: Open) -> Result<Arc<dyn Store>> {

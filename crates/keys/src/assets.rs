@@ -84,7 +84,8 @@ impl AssetCache {
     /// Puts a file on disk, unless it is there or the circuit has none of that name.
     fn fetch_file(&self, name: &str) -> Result<(), Error> {
         let _fetching = self.fetching.lock().expect("no thread panics with the lock");
-        if !self.stored.hashes().contains_key(name) || self.dir.join(name).exists() {
+        // A copy that cannot be looked up is fetched again.
+        if !self.stored.hashes().contains_key(name) || tutti_files::exists(self.dir.join(name)).unwrap_or(false) {
             return Ok(());
         }
         let cache_error = |source| Error::Cache { path: self.dir.clone(), source };

@@ -75,7 +75,9 @@ impl SliceFiles {
         let dir = self.dir.clone();
         let look = move || {
             let kept_bytes: u64 = entries(&dir).map(|path| path.metadata().map_or(0, |file| file.len())).sum();
-            Ok((Vec::from_iter(wanted.into_iter().filter(|(_, path)| !path.exists())), kept_bytes))
+            // A copy that cannot be looked up is fetched again.
+            let missing = wanted.into_iter().filter(|(_, path)| !tutti_files::exists(path).unwrap_or(false));
+            Ok((Vec::from_iter(missing), kept_bytes))
         };
         let (missing, mut kept_bytes) = folder::on_own_thread(look).await.map_err(disk_error)?;
         let mut result = Ok(());

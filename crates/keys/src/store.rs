@@ -345,7 +345,8 @@ fn is_one_folder(location: &str) -> bool {
     let (location, (sender, answer)) = (location.to_owned(), std::sync::mpsc::channel());
     let _left_behind_if_it_hangs = std::thread::Builder::new().spawn(move || {
         let holds_every_comma = |folder: &Path| !location[folder.as_os_str().len()..].contains(',');
-        sender.send(Path::new(&location).ancestors().any(|folder| holds_every_comma(folder) && folder.is_dir()))
+        let is_folder = |folder: &Path| tutti_files::is_dir(folder).is_ok_and(|is_folder| is_folder);
+        sender.send(Path::new(&location).ancestors().any(|folder| holds_every_comma(folder) && is_folder(folder)))
     });
     answer.recv_timeout(LOOKUP_TIME_MAX).unwrap_or(false)
 }

@@ -93,7 +93,7 @@ impl Joiner {
 
     /// Reads the token's file again, so that a token is replaced with no restart. A pipe can be read only once.
     fn newest_token(&self) -> JoinToken {
-        if self.token_file.is_file() {
+        if tutti_files::is_file(&self.token_file).is_ok_and(|is_file| is_file) {
             match JoinToken::read(&self.token_file) {
                 Ok(token) => *self.token.lock() = token,
                 Err(error) => warn!("keeping the join token as it was: {error}"),

@@ -118,6 +118,8 @@ pub enum FileError {
     #[error(transparent)]
     Pack(#[from] PackError),
     #[error(transparent)]
+    Unknown(#[from] tutti_files::Unknown),
+    #[error(transparent)]
     Output(#[from] tutti_files::Error),
 }
 

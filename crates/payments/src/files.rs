@@ -6,6 +6,8 @@ mod saving;
 
 use std::path::Path;
 
+use tutti_files::exists;
+
 pub use self::pack::{PackFiles, Packed, Source, pack_files, pack_rollup};
 pub use self::rebuild::{rebuild_files, rebuild_rollup};
 use crate::disk::{json_error, read};
@@ -36,7 +38,7 @@ const NO_DOMAIN: u128 = 0;
 
 /// The state in a file, or the empty one if there is no such file.
 pub(crate) fn open_rollup(path: &Path) -> Result<State<RollupRules>, FileError> {
-    if path.exists() { State::open(path) } else { Ok(State::empty(NO_DOMAIN)) }
+    if exists(path)? { State::open(path) } else { Ok(State::empty(NO_DOMAIN)) }
 }
 
 pub(crate) fn not_payments(state: &Path) -> FileError {
@@ -72,7 +74,7 @@ pub(crate) enum AnyState {
 impl AnyState {
     /// The state in the file `state`, or the first one if there is a genesis and no such file.
     pub fn open(state: &Path, genesis_file: Option<&Path>, purpose: Purpose) -> Result<Self, FileError> {
-        match (genesis_file, state.exists()) {
+        match (genesis_file, exists(state)?) {
             (None, false) => Err(FileError::NoState(state.into())),
             (Some(_), true) => Err(FileError::StateExists(state.into())),
             (None, true) => Self::load(state),
@@ -131,7 +133,7 @@ impl StateFile {
         keep: impl FnOnce(&T) -> Result<(), E>,
     ) -> Result<T, E> {
         check_before_saving(self.path())?;
-        let mut state = if self.path().exists() { State::open(self.path())? } else { first() };
+        let mut state = if exists(self.path()).map_err(FileError::from)? { State::open(self.path())? } else { first() };
         let before = state.snapshot();
         let made = make(&mut state);
         // The record goes first, so that the state can be taken to the end of any batch that was kept.
@@ -143,7 +145,7 @@ impl StateFile {
     }
 
     fn state_or_genesis(&self) -> Result<AnyState, FileError> {
-        let genesis = UndoLog::of(self.path()).genesis().filter(|_| !self.path().exists());
+        let genesis = if exists(self.path())? { None } else { UndoLog::of(self.path()).genesis()? };
         AnyState::load(genesis.as_deref().unwrap_or(self.path()))
     }
 }

@@ -257,7 +257,7 @@ pub(crate) fn check_before_saving(path: &Path) -> Result<(), FileError> {
 }
 
 fn is_written_afresh(path: &Path) -> Result<bool, FileError> {
-    Ok(!path.is_file() || flat::kind(path)?.is_some())
+    Ok(!tutti_files::is_file(path)? || flat::kind(path)?.is_some())
 }
 
 /// Which of its leaf's accounts this is.

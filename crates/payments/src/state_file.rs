@@ -1,10 +1,10 @@
 //! A state's file, which one command at a time may change.
 
 use std::fs::{File, TryLockError};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use tutti_files::follow_links;
+use tutti_files::{follow_links, found};
 
 use crate::FileError;
 
@@ -37,7 +37,7 @@ impl StateFile {
     /// Waits until nobody has the state, and keeps them out until the file that it gives is dropped. It writes nothing,
     /// since a backup may be read-only. So it gives no file if no command has ever had the state.
     pub(crate) fn hold_still(path: &Path) -> Result<Option<File>, FileError> {
-        let path = follow_links(path).with_added_extension("lock");
+        let path = own_name(path)?.with_added_extension("lock");
         match File::open(&path).and_then(|lock| lock.lock_shared().map(|()| lock)) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             lock => lock.map(Some).map_err(|error| FileError::Read { path, error }),
@@ -57,9 +57,21 @@ impl StateFile {
     }
 
     fn open(path: &Path) -> Result<Self, FileError> {
-        let path = follow_links(path);
+        let path = own_name(path)?;
         let lock_path = path.with_added_extension("lock");
         let lock = File::options().create(true).append(true).open(&lock_path);
         Ok(StateFile { path, lock: lock.map_err(|error| FileError::Write { path: lock_path, error })? })
+    }
+}
+
+/// The name beside which the state's lock and its undo log lie.
+fn own_name(path: &Path) -> Result<PathBuf, FileError> {
+    let path = follow_links(path);
+    match found(path.symlink_metadata()) {
+        Ok(Some(link)) if link.is_symlink() => {
+            Err(FileError::Read { path, error: io::Error::other("the link cannot be followed") })
+        }
+        Ok(_) => Ok(path),
+        Err(error) => Err(FileError::Read { path, error }),
     }
 }

@@ -20,7 +20,7 @@ use std::path::{Path, PathBuf};
 
 use ark_ff::PrimeField;
 use tutti_circuit::batch::Word;
-use tutti_files::{Draft, follow_links};
+use tutti_files::{Draft, entries, exists, follow_links};
 
 use self::record::{Record, Side};
 use crate::disk::{create_folder, read, replace};
@@ -201,18 +201,20 @@ impl UndoLog {
 
     /// Call this before a batch's record takes the place of any with the same end.
     fn note_earlier_cut(&self, [before, after]: [CheckpointWords; 2]) -> Result<(), FileError> {
-        // A record that cannot be read is mended by the new one.
-        if let Ok(Some(earlier)) = self.checkpoint_before(after)
-            && earlier != before
-        {
+        let earlier = match self.checkpoint_before(after) {
+            // A record that is cut short is mended by the new one.
+            Err(FileError::Read { error, .. }) if error.kind() == ErrorKind::UnexpectedEof => None,
+            earlier => earlier?,
+        };
+        if let Some(earlier) = earlier.filter(|&earlier| earlier != before) {
             replace(&self.path(after).with_added_extension(format!("{}.{CUT}", hex::encode(self.name(earlier)))), &[])?;
         }
         Ok(())
     }
 
     /// The first state, if its packer has not got as far as writing the state's file. A rewind then starts from this.
-    pub fn genesis(&self) -> Option<PathBuf> {
-        Some(self.folder.join(GENESIS)).filter(|path| path.exists())
+    pub fn genesis(&self) -> Result<Option<PathBuf>, FileError> {
+        if_there(self.folder.join(GENESIS))
     }
 
     pub(crate) fn keep_genesis<R: Packable>(&self, state: &State<R>) -> Result<(), FileError> {
@@ -355,7 +357,7 @@ impl UndoLog {
     }
 
     fn kept_payments(&self, end: CheckpointWords) -> Result<Option<PathBuf>, FileError> {
-        Ok(self.checkpoint_before(end)?.map(|start| self.payments_path(start, end)).filter(|path| path.exists()))
+        self.checkpoint_before(end)?.map_or(Ok(None), |start| if_there(self.payments_path(start, end)))
     }
 
     /// Every file of kept payments, whether or not a record leads to it, with the names of its end and its start.
@@ -373,10 +375,7 @@ impl UndoLog {
     }
 
     fn files(&self) -> Result<Vec<PathBuf>, FileError> {
-        match self.folder.read_dir().and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect()) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-            files => files.map_err(|error| FileError::Read { path: self.folder.clone(), error }),
-        }
+        Ok(entries(&self.folder)?)
     }
 
     /// Gives `work` a log of its own, whose records join this one only if it succeeds. The caller must hold the state's file.
@@ -408,6 +407,10 @@ fn checkpoints_in(path: PathBuf) -> Result<Option<[CheckpointWords; 2]>, FileErr
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         Err(error) => Err(FileError::Read { path, error }),
     }
+}
+
+fn if_there(path: PathBuf) -> Result<Option<PathBuf>, FileError> {
+    Ok(exists(&path)?.then_some(path))
 }
 
 fn hash_in(name: &str) -> Option<Word> {

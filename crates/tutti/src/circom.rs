@@ -34,7 +34,8 @@ pub fn recipe(files: &Files, request: &Request) -> Result<Recipe> {
 
 fn cut<F: PrimeField>(files: &Files, request: &Request) -> Result<Recipe> {
     let lowered = lower::<F>(files, request)?;
-    let lowered = if request.keeps_wasm && files.wasm.is_file() { lowered.with_wasm(files)? } else { lowered };
+    let lowered =
+        if request.keeps_wasm && tutti_files::is_file(&files.wasm)? { lowered.with_wasm(files)? } else { lowered };
     let rows_log2 = rows_log2(&lowered, request);
     Ok(lowered.cut(rows_log2, request.slices)?)
 }

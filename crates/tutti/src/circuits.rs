@@ -57,11 +57,11 @@ pub trait Circuits: Catalog {
     ) -> Result<()> {
         let scratch = tempfile::tempdir()?;
         let next = scratch.path().join("state");
-        if state.exists() {
+        if tutti_files::exists(state)? {
             files::replace(&next, &files::read(state)?)?;
         }
         keep(&self.generate(curve, recipe, &next, traffic)?, None)?;
-        if next.exists() { files::replace(state, &files::read(&next)?) } else { Ok(()) }
+        if tutti_files::exists(&next)? { files::replace(state, &files::read(&next)?) } else { Ok(()) }
     }
 
     /// The same batch as its client would write it over time, for `bench --fill-time`.
@@ -178,7 +178,7 @@ impl Request {
     /// `--circuit`, if it is a path and not a built-in circuit's name.
     pub(crate) fn circom_path(&self) -> Option<&Path> {
         let name = self.circuit.as_deref().filter(|name| !BUILT_IN.contains(name))?;
-        (name.contains(['.', '/']) || Path::new(name).exists()).then(|| Path::new(name))
+        (name.contains(['.', '/']) || tutti_files::exists(name).unwrap_or(true)).then(|| Path::new(name))
     }
 
     /// `--slices`, or as many as `--rows` needs, or the default.

@@ -27,7 +27,7 @@ pub fn ensure(dir: &Path) -> Result<()> {
 
 /// Makes a join token for a local cluster's workers, unless an earlier launch has.
 pub fn ensure_join_token(dir: &Path) -> Result<()> {
-    if dir.join(JOIN_TOKEN).exists() {
+    if tutti_files::exists(dir.join(JOIN_TOKEN))? {
         return Ok(());
     }
     let mut list = JoinTokens::load(dir)?;

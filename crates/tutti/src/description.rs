@@ -54,7 +54,7 @@ impl Description {
     pub fn read(dir: &Path) -> Result<Self> {
         let path = dir.join(FILE);
         ensure!(
-            path.exists(),
+            tutti_files::exists(&path)?,
             "no cluster is ready in {}: give --dir, the folder of a running `tutti up`, or give --url and a token. \
              `tutti up --detach` returns once its cluster is ready",
             dir.display()
@@ -65,7 +65,7 @@ impl Description {
     /// Deletes the description that a killed launcher has left in `dir`, but no other file of that name.
     pub fn remove_stale(dir: &Path) -> Result<()> {
         let path = dir.join(FILE);
-        if path.exists() {
+        if tutti_files::exists(&path)? {
             files::read_json::<Description>(&path).context("move that file away, or use another --dir")?;
             std::fs::remove_file(&path).with_context(|| format!("cannot delete {}", path.display()))?;
         }

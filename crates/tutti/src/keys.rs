@@ -1,7 +1,6 @@
 //! A set of keys as the commands use it, with the curve chosen at run time.
 
 use std::fmt;
-use std::fs::DirEntry;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -14,6 +13,7 @@ use clap::{ArgMatches, Command};
 use serde::Deserialize;
 use tutti_api::KeyRole;
 use tutti_circuit::{Recipe, Shape, Sizes};
+use tutti_files::{entries, exists, found, is_dir};
 use tutti_kernels::Backend;
 use tutti_keys::{
     FIRST_KEYS, INSECURE_WARNING, KeyKind, KeySet, KeyStore, Secrecy, VERIFYING_KEY_FILE, VERIFYING_KEYS_FILE,
@@ -105,7 +105,7 @@ impl Location {
             }
             self.ensure_not_above_the_queues(store).await?;
             ensure!(
-                !self.settings.have_keys || is_folder_with_one_set(store),
+                !self.settings.have_keys || is_folder_with_one_set(store)?,
                 "the settings' `keys` is {store}, which may have several sets, and only its cluster knows which is in \
                  service; add `url` to the settings, or give the set that you mean as --keys"
             );
@@ -161,11 +161,11 @@ impl Location {
 
     /// The folder of the queue's current keys, if `dir` is that of a cluster with several sets, and with that queue.
     async fn current_folder(&self) -> Result<Option<String>> {
-        let sets = sets_inside(&self.dir.join(KEYS));
-        if !self.dir.join(LAUNCH_FILE).exists() {
-            let is_the_queues = |set: &DirEntry| self.other_queue().is_some_and(|queue| set.file_name() == queue);
+        let sets = sets_inside(&self.dir.join(KEYS))?;
+        if !exists(self.dir.join(LAUNCH_FILE))? {
+            let is_the_queues = |set: &PathBuf| self.other_queue().is_some_and(|queue| set.ends_with(queue));
             ensure!(
-                sets.iter().all(is_the_queues) && !self.dir.join(KEYS_ELSEWHERE).exists(),
+                sets.iter().all(is_the_queues) && !exists(self.dir.join(KEYS_ELSEWHERE))?,
                 "{dir} has been given several sets of keys, and only its cluster knows which is in service; see \
                  `tutti keys list`, and give that set as --keys. The set `{FIRST_KEYS}` is {dir}/{KEYS}",
                 dir = self.dir.display()
@@ -225,28 +225,35 @@ impl Location {
     /// `None` if no flag names any keys, and the current folder has none.
     pub async fn open_if_given(&self, circuits: &Arc<dyn Circuits>) -> Result<Option<Keys>> {
         if self.keys.is_none() && self.queue.is_none() && self.dir == Path::new(".") {
-            return Ok(Keys::open(&self.store().await?, circuits).await.ok());
+            let store = self.store().await?;
+            if !exists(Path::new(&store).join("manifest.json"))? {
+                return Ok(None);
+            }
         }
         self.open(circuits).await.map(Some)
     }
 }
 
 /// The sets of keys in a store's folder, besides the one at its top.
-fn sets_inside(store: &Path) -> Vec<DirEntry> {
-    let folders = store.read_dir().into_iter().flatten().flatten();
-    folders.filter(|folder| folder.path().join("manifest.json").exists()).collect()
+fn sets_inside(store: &Path) -> Result<Vec<PathBuf>> {
+    let mut sets = Vec::new();
+    // Only root may look inside `lost+found`.
+    for folder in entries(store)?.into_iter().filter(|folder| !folder.ends_with("lost+found")) {
+        sets.extend(exists(folder.join("manifest.json"))?.then_some(folder));
+    }
+    Ok(sets)
 }
 
 /// A store on a server cannot be listed, so it may have any number.
-fn is_folder_with_one_set(store: &str) -> bool {
-    Path::new(store).is_dir() && sets_inside(Path::new(store)).is_empty()
+fn is_folder_with_one_set(store: &str) -> Result<bool> {
+    Ok(!store.contains("://") && is_dir(store)? && sets_inside(Path::new(store))?.is_empty())
 }
 
 /// Notes in a cluster's folder that the keys in `store` were made for it, unless its own key store shows that.
 pub fn note_new_set(dir: &Path, store: &str) -> Result<()> {
-    let Ok(top) = dir.join(KEYS).canonicalize() else { return Ok(()) };
+    let Some(top) = found(dir.join(KEYS).canonicalize())? else { return Ok(()) };
     let is_inside = Path::new(store).canonicalize().is_ok_and(|set| set == top || set.parent() == Some(&top));
-    if is_inside || !top.join("manifest.json").exists() {
+    if is_inside || !exists(top.join("manifest.json"))? {
         return Ok(());
     }
     files::replace(&dir.join(KEYS_ELSEWHERE), format!("{store}\n").as_bytes())

@@ -13,7 +13,7 @@ use tutti_files::Ending;
 pub fn reader(path: &Path) -> Result<Option<Box<dyn Read + Send>>> {
     if path == Path::new("-") {
         Ok(Some(Box::new(io::stdin())))
-    } else if is_named_pipe(path) {
+    } else if tutti_files::look(path)?.is_some_and(|found| found.file_type().is_fifo()) {
         Ok(Some(Box::new(File::open(path).with_context(|| format!("cannot read {}", path.display()))?)))
     } else {
         Ok(None)
@@ -25,8 +25,4 @@ pub fn ending(path: &Path) -> Ending {
     let is_file = path == Path::new("-")
         && fstat(io::stdin()).is_ok_and(|stat| FileType::from_raw_mode(stat.st_mode) == FileType::RegularFile);
     if is_file { Ending::Closed } else { Ending::Marked }
-}
-
-fn is_named_pipe(path: &Path) -> bool {
-    path.metadata().is_ok_and(|metadata| metadata.file_type().is_fifo())
 }

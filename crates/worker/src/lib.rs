@@ -104,7 +104,7 @@ const KEY_THREAD_NICENESS: i32 = 10;
 pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<()> {
     tutti_kernels::unmap_large_blocks_when_freed();
     options.ready_file.as_deref().map(ready::clear).transpose()?;
-    let name = options.name.clone().or_else(|| workers::own_name(&options.credentials)).unwrap_or_else(host::name);
+    let name = options.name.clone().or(workers::own_name(&options.credentials)?).unwrap_or_else(host::name);
     let dialler = dialler(&options.credentials, options.join_token_file.as_deref(), &name)?;
     let hello = Hello {
         name,

@@ -63,7 +63,7 @@ impl Circuits for Ours {
     fn generate(&self, curve: CurveName, recipe: &Recipe, state: &Path, traffic: Traffic) -> Result<Bytes> {
         let mut rng = StdRng::seed_from_u64(Traffic { fill: None, ..traffic }.only_seed()?);
         let fill = traffic.fill.map_or(usize::MAX, |fill| fill as usize);
-        let opening = if state.exists() { std::fs::read_to_string(state)?.parse()? } else { 1 << 40 };
+        let opening = if state.try_exists()? { std::fs::read_to_string(state)?.parse()? } else { 1 << 40 };
         let mut closing: i64 = opening;
         let entries =
             std::iter::repeat_with(|| rng.random_range(-1000..1000)).take(fill).inspect(|entry| closing += entry);

@@ -33,22 +33,27 @@ pub struct Files {
 impl Files {
     /// `NAME.r1cs`, `NAME.sym`, and `NAME.wasm` in `NAME_js/`, where circom puts it, or else beside them.
     /// `path` is the `.r1cs`, with or without that ending, or a folder that holds only one. A path that has the ending,
-    /// or that names a file, is never taken to mean another file.
+    /// or that names a file, is never taken to mean another file. Nor is one that cannot be looked up.
     pub fn find(path: &Path) -> Self {
         let has_ending = |path: &Path| path.extension() == Some("r1cs".as_ref());
-        let r1cs = if has_ending(path) || path.is_file() {
+        let r1cs = if has_ending(path) || tutti_files::is_file(path).unwrap_or(true) {
             path.to_owned()
         } else {
-            let entries = path.read_dir().into_iter().flatten().flatten().map(|entry| entry.path());
-            match &entries.filter(|file| has_ending(file)).collect::<Vec<_>>()[..] {
-                [only] => only.clone(),
-                _ => path.with_added_extension("r1cs"),
+            let circuits = |files: Vec<PathBuf>| Vec::from_iter(files.into_iter().filter(|file| has_ending(file)));
+            match tutti_files::entries(path).map(circuits).as_deref() {
+                Ok([only]) => only.clone(),
+                Ok(_) => path.with_added_extension("r1cs"),
+                Err(_) => path.to_owned(),
             }
         };
         let name = r1cs.file_stem().unwrap_or_default().to_string_lossy();
         // Compiling again replaces the one in `NAME_js/`, so a stray copy beside the `.r1cs` must not hide that one.
         let (compiled, beside) = (r1cs.with_file_name(format!("{name}_js/{name}.wasm")), r1cs.with_extension("wasm"));
-        let wasm = if beside.exists() && !compiled.exists() { beside } else { compiled };
+        let wasm = if matches!([&beside, &compiled].map(tutti_files::exists), [Ok(true) | Err(_), Ok(false)]) {
+            beside
+        } else {
+            compiled
+        };
         Files { sym: r1cs.with_extension("sym"), wasm, r1cs }
     }
 
@@ -62,10 +67,9 @@ impl Files {
 
     /// Whether a plain circuit's keys hold a witness calculator, and these files have another.
     pub fn has_other_wasm_than(&self, recipe: &Recipe) -> Result<bool, SetupError> {
-        let Some(stored) = recipe.assets.hashes().get(WASM_ASSET).filter(|_| self.wasm.exists()) else {
-            return Ok(false);
-        };
-        Ok(blake3::hash(&std::fs::read(&self.wasm).map_err(unreadable(&self.wasm))?) != *stored)
+        let Some(stored) = recipe.assets.hashes().get(WASM_ASSET) else { return Ok(false) };
+        let wasm = tutti_files::found(std::fs::read(&self.wasm)).map_err(unreadable(&self.wasm))?;
+        Ok(wasm.is_some_and(|wasm| blake3::hash(&wasm) != *stored))
     }
 
     /// The hash of the `.r1cs`, and of the `.wasm` if it is to be repeated in steps, in hex.

@@ -41,7 +41,7 @@ pub(crate) fn compress(
     path: &Path,
     mut keep: impl FnMut(String, &[u8]) -> Result<(), SetupError>,
 ) -> Result<(), SetupError> {
-    let Ok(file) = File::open(path) else { return Ok(()) };
+    let Some(file) = tutti_files::found(File::open(path)).map_err(unreadable(path))? else { return Ok(()) };
     let mut file = BufReader::with_capacity(1 << 20, file);
     let mut line = Vec::new();
     for index in 0.. {

@@ -7,6 +7,8 @@ use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
+use tutti_files::{entries, exists};
+
 use super::error::Error;
 use super::files::lock;
 use super::{rotation, tokens};
@@ -33,13 +35,13 @@ pub fn create(dir: &Path) -> Result<Created, Error> {
     fs::create_dir_all(dir).map_err(cannot_write)?;
     let _lock = lock(dir)?;
     let (unfinished, finished) = (dir.join(UNFINISHED), dir.join(FINISHED));
-    if !finished.exists() {
+    if !exists(&finished)? {
         for part in PARTS {
             if holds_anything(&dir.join(part)).map_err(cannot_write)? {
                 return Ok(Created::Kept);
             }
         }
-        if unfinished.exists() {
+        if exists(&unfinished)? {
             fs::remove_dir_all(&unfinished).map_err(cannot_write)?;
         }
         rotation::found(&unfinished)?;
@@ -51,7 +53,8 @@ pub fn create(dir: &Path) -> Result<Created, Error> {
 }
 
 fn move_into_place(finished: &Path, dir: &Path) -> io::Result<()> {
-    let parts = Vec::from_iter(PARTS.into_iter().filter(|part| finished.join(part).exists()));
+    let left = entries(finished)?;
+    let parts = Vec::from_iter(PARTS.into_iter().filter(|part| left.contains(&finished.join(part))));
     for part in &parts {
         if holds_anything(&dir.join(part))? {
             let advice = format!("it has another `{part}` already; to keep that, delete {}", finished.display());

@@ -15,6 +15,8 @@ pub enum Error {
     Certificate(#[from] rcgen::Error),
     #[error("cannot set up TLS: {0}")]
     Tls(#[from] rustls::Error),
+    #[error(transparent)]
+    Unknown(#[from] tutti_files::Unknown),
     #[error("{0}")]
     Refused(String),
 }

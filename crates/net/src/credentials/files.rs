@@ -38,6 +38,15 @@ pub(super) fn read<T, E: ToString>(path: &Path, parse: impl FnOnce(&str) -> Resu
     parse(&text).map_err(|reason| Error::Read { path: path.into(), reason: reason.to_string() })
 }
 
+/// What a file holds, or `None` if it is missing or damaged. A disk's error shows neither.
+pub(super) fn read_if_sound<T, E>(path: &Path, parse: impl FnOnce(&str) -> Result<T, E>) -> Result<Option<T>, Error> {
+    match tutti_files::found(tutti_files::text::read(path)) {
+        Ok(text) => Ok(text.and_then(|text| parse(&text).ok())),
+        Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(None),
+        Err(error) => Err(tutti_files::Unknown { path: path.into(), error }.into()),
+    }
+}
+
 pub(super) fn read_text(path: &Path) -> Result<String, Error> {
     tutti_files::text::read(path).map_err(|reason| Error::Read { path: path.into(), reason: reason.to_string() })
 }

@@ -11,16 +11,18 @@
 //! The steps change only the operator's folder. Every machine must have taken up one step before any gets the next.
 //! A step that was cut short, or that is done already, can be run again.
 
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::KeyPair;
 use time::{Duration, OffsetDateTime};
+use tutti_files::exists;
 
 use super::authority::{Authority, COORDINATOR_NAME};
 use super::certificate::Certificate;
 use super::error::Error;
-use super::files::{read, read_text, remove, write_private};
+use super::files::{read, read_if_sound, read_text, remove, write_private};
 use super::workers;
 
 /// How long an authority lasts, unless the operator says otherwise.
@@ -31,18 +33,17 @@ pub const DAYS_DEFAULT: u16 = 5 * 365;
 pub fn begin(dir: &Path, days: u16) -> Result<(), Error> {
     check_is_whole(dir)?;
     check_last_has_ended(dir)?;
-    if !has_begun(dir) {
+    if !has_begun(dir)? {
         Authority::ALL.into_iter().try_for_each(|authority| discard_next(dir, authority))?;
     }
     trust_next(dir, days)
 }
 
 fn check_last_has_ended(dir: &Path) -> Result<(), Error> {
-    let has_switched = |authority: Authority| {
-        !next_file(dir, authority).exists() && authority.trusted(dir).is_ok_and(|trusted| trusted.len() > 1)
-    };
-    if Authority::ALL.into_iter().any(has_switched) {
-        return Err(Error::Refused("the last rotation has not ended; finish it first".into()));
+    for authority in Authority::ALL {
+        if !exists(next_file(dir, authority))? && trusts_both(dir, authority.trust_files()[0])? {
+            return Err(Error::Refused("the last rotation has not ended; finish it first".into()));
+        }
     }
     Ok(())
 }
@@ -50,15 +51,18 @@ fn check_last_has_ended(dir: &Path) -> Result<(), Error> {
 /// Stops trusting a new authority, and then deletes it. One that a `switch` has begun to sign with must stay.
 fn discard_next(dir: &Path, authority: Authority) -> Result<(), Error> {
     let next = next_file(dir, authority);
-    if !next.exists() {
+    if !exists(&next)? {
         return Ok(());
     }
     let pem = read_text(&next)?;
     let (certificate, key) = pem.split_at(first_certificate(&pem).len());
-    if read_text(&dir.join(authority.key_file())).is_ok_and(|signing| signing == key) {
+    if read_if_sound(&dir.join(authority.key_file()), |signing| Ok::<_, Infallible>(signing == key))? == Some(true) {
         return Ok(());
     }
-    for file in authority.trust_files().iter().map(|file| dir.join(file)).filter(|file| file.exists()) {
+    for file in authority.trust_files().iter().map(|file| dir.join(file)) {
+        if !exists(&file)? {
+            continue;
+        }
         match read_text(&file)?.replace(certificate, "").as_str() {
             "" => remove(&file)?,
             others => write_private(&file, others)?,
@@ -69,14 +73,16 @@ fn discard_next(dir: &Path, authority: Authority) -> Result<(), Error> {
 
 /// A machine has only its own role's files. A rotation of those would cut it off from the others.
 fn check_is_whole(dir: &Path) -> Result<(), Error> {
-    match Authority::Nodes.trust_files().iter().find(|file| !dir.join(file).exists()) {
-        Some(missing) => Err(not_whole(dir, missing)),
-        // A machine with both roles has both of those files.
-        None if dir.join(workers::OWN_FILE).exists() && !dir.join("authority").exists() => {
-            Err(not_whole(dir, &format!("authority/, but a worker's {}", workers::OWN_FILE)))
+    for file in Authority::Nodes.trust_files() {
+        if !exists(dir.join(file))? {
+            return Err(not_whole(dir, file));
         }
-        None => Ok(()),
     }
+    // A machine with both roles has both of those files.
+    if exists(dir.join(workers::OWN_FILE))? && !exists(dir.join("authority"))? {
+        return Err(not_whole(dir, &format!("authority/, but a worker's {}", workers::OWN_FILE)));
+    }
+    Ok(())
 }
 
 /// A copy that lacks the new authorities' keys cannot have switched.
@@ -84,7 +90,8 @@ fn check_has_switched(dir: &Path) -> Result<(), Error> {
     let trusted = Authority::Nodes.trusted(dir)?;
     let is_old = |shown: &Certificate| trusted.iter().rev().skip(1).any(|old| old.expires == shown.expires);
     // A damaged certificate must not hold this rotation up, since the next one replaces it.
-    if read(&dir.join("coordinator/cert.pem"), Certificate::parse_all).is_ok_and(|shown| is_old(&shown[0])) {
+    if read_if_sound(&dir.join("coordinator/cert.pem"), Certificate::parse_all)?.is_some_and(|shown| is_old(&shown[0]))
+    {
         return Err(not_whole(dir, "keys of the new authorities"));
     }
     Ok(())
@@ -99,10 +106,10 @@ fn not_whole(dir: &Path, missing: &str) -> Error {
 
 fn trust_next(dir: &Path, days: u16) -> Result<(), Error> {
     for authority in Authority::ALL {
-        let is_trusting = dir.join(authority.trust_files()[0]).exists();
+        let is_trusting = exists(dir.join(authority.trust_files()[0]))?;
         let trusted = if is_trusting { authority.trusted(dir)? } else { Vec::new() };
         let next = next_file(dir, authority);
-        if !next.exists() {
+        if !exists(&next)? {
             let mut expires = OffsetDateTime::now_utc().truncate_to_second() + Duration::days(days.into());
             if trusted.iter().any(|old| old.expires == expires) {
                 expires += Duration::SECOND; // The date tells the two authorities' certificates apart.
@@ -117,25 +124,28 @@ fn trust_next(dir: &Path, days: u16) -> Result<(), Error> {
 }
 
 /// Whether [`begin`] has run to its end, and [`finish`] has not run since.
-pub fn has_begun(dir: &Path) -> bool {
-    trust_in_both(dir).all(|trusts_both| trusts_both)
+pub fn has_begun(dir: &Path) -> Result<bool, Error> {
+    Ok(!trust_in_both(dir)?.contains(&false))
 }
 
 /// Whether [`finish`] has an old authority left to drop.
-pub fn is_unfinished(dir: &Path) -> bool {
-    trust_in_both(dir).any(|trusts_both| trusts_both)
+pub fn is_unfinished(dir: &Path) -> Result<bool, Error> {
+    Ok(trust_in_both(dir)?.contains(&true))
 }
 
 /// For each file of trusted authorities, whether it has an old one and a new one.
-fn trust_in_both(dir: &Path) -> impl Iterator<Item = bool> {
-    let files = Authority::ALL.into_iter().flat_map(Authority::trust_files);
-    files.map(|file| read(&dir.join(file), Certificate::parse_all).is_ok_and(|all| all.len() > 1))
+fn trust_in_both(dir: &Path) -> Result<Vec<bool>, Error> {
+    Authority::ALL.into_iter().flat_map(Authority::trust_files).map(|file| trusts_both(dir, file)).collect()
+}
+
+fn trusts_both(dir: &Path, file: &str) -> Result<bool, Error> {
+    Ok(read_if_sound(&dir.join(file), Certificate::parse_all)?.is_some_and(|all| all.len() > 1))
 }
 
 /// Signs with the new authorities from now on, and replaces every certificate in `dir`.
 pub fn switch(dir: &Path) -> Result<(), Error> {
     check_is_whole(dir)?;
-    if !has_begun(dir) {
+    if !has_begun(dir)? {
         return Err(Error::Refused("no rotation has begun; run `tutti credentials rotate begin` first".into()));
     }
     sign_with_next(dir)?;
@@ -145,10 +155,11 @@ pub fn switch(dir: &Path) -> Result<(), Error> {
 /// Stops trusting the old authorities.
 pub fn finish(dir: &Path) -> Result<(), Error> {
     check_is_whole(dir)?;
-    if Authority::ALL.into_iter().any(|authority| next_file(dir, authority).exists()) {
-        return Err(Error::Refused(
-            "the old authorities still sign; run `tutti credentials rotate switch` first".into(),
-        ));
+    for authority in Authority::ALL {
+        if exists(next_file(dir, authority))? {
+            let advice = "the old authorities still sign; run `tutti credentials rotate switch` first";
+            return Err(Error::Refused(advice.into()));
+        }
     }
     check_has_switched(dir)?;
     for authority in Authority::ALL {
@@ -167,7 +178,7 @@ pub(super) fn found(dir: &Path) -> Result<(), Error> {
 fn sign_with_next(dir: &Path) -> Result<(), Error> {
     for authority in Authority::ALL {
         let next = next_file(dir, authority);
-        if !next.exists() {
+        if !exists(&next)? {
             continue;
         }
         let key = read(&next, |text| KeyPair::from_pem(&text[first_certificate(text).len()..]))?;

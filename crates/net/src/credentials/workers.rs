@@ -2,14 +2,14 @@
 
 use std::path::{Path, PathBuf};
 use std::time::SystemTime;
-use std::{fs, io};
 
 use rustls::ClientConfig;
+use tutti_files::{entries, exists};
 
 use super::authority::Authority;
 use super::certificate::Certificate;
 use super::error::Error;
-use super::files::{check_name, read, read_text};
+use super::files::{check_name, read, read_if_sound, read_text};
 use super::join_tokens::JoinToken;
 use crate::tls::{self, Identity};
 
@@ -21,7 +21,7 @@ pub(super) const OWN_FILE: &str = "worker/own.pem";
 /// Returns how many it wrote.
 pub fn issue(dir: &Path, names: &[String]) -> Result<usize, Error> {
     names.iter().try_for_each(|name| check_worker_name(name))?;
-    if !can_issue(dir) {
+    if !can_issue(dir)? {
         return Err(Error::Refused(format!(
             "there is no {}. Use the operator's own folder",
             dir.join(Authority::Nodes.key_file()).display()
@@ -31,7 +31,7 @@ pub fn issue(dir: &Path, names: &[String]) -> Result<usize, Error> {
     let mut written = 0;
     for name in names {
         let file = file_of(dir, name);
-        if !read(&file, Certificate::parse_all).is_ok_and(|there| there[0].expires == signer.expires) {
+        if !read_if_sound(&file, Certificate::parse_all)?.is_some_and(|there| there[0].expires == signer.expires) {
             signer.certify_worker(name)?.save_as(&file)?;
             written += 1;
         }
@@ -41,18 +41,13 @@ pub fn issue(dir: &Path, names: &[String]) -> Result<usize, Error> {
 
 /// The workers that have a certificate in `workers/`.
 pub fn issued(dir: &Path) -> Result<Vec<String>, Error> {
-    let path = dir.join("workers");
-    let files = match fs::read_dir(&path).and_then(Iterator::collect::<io::Result<Vec<_>>>) {
-        Ok(files) => files,
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-        Err(error) => return Err(Error::Read { path, reason: error.to_string() }),
-    };
-    Ok(files.iter().filter_map(|file| Some(file.file_name().to_str()?.strip_suffix(".pem")?.to_owned())).collect())
+    let files = entries(dir.join("workers"))?;
+    Ok(files.iter().filter_map(|file| Some(file.file_name()?.to_str()?.strip_suffix(".pem")?.to_owned())).collect())
 }
 
 /// The name in this machine's own certificate, if it has one.
-pub fn own_name(dir: &Path) -> Option<String> {
-    read(&dir.join(OWN_FILE), Certificate::parse_all).ok()?.swap_remove(0).worker
+pub fn own_name(dir: &Path) -> Result<Option<String>, Error> {
+    Ok(read_if_sound(&dir.join(OWN_FILE), Certificate::parse_all)?.and_then(|mut all| all.swap_remove(0).worker))
 }
 
 /// The identity of the worker called `name`, from the credentials in `dir`.
@@ -61,9 +56,9 @@ pub fn own_name(dir: &Path) -> Option<String> {
 /// one machine, or a benchmark, where every node is given the operator's whole folder.
 pub fn identity(dir: &Path, name: &str) -> Result<Identity, Error> {
     let own = dir.join(OWN_FILE);
-    let pem = if own.exists() {
+    let pem = if exists(&own)? {
         read_text(&own)?
-    } else if can_issue(dir) {
+    } else if can_issue(dir)? {
         let issued = Authority::Nodes.signer(dir)?.certify_worker(name)?;
         issued.certificate + &issued.key
     } else {
@@ -106,8 +101,8 @@ pub fn has_stopped_trusting(dir: &Path, coordinator: &Certificate, accepted_at: 
         .is_ok_and(|trusted| tls::is_signed_by(&trusted, &coordinator.der, at) == Ok(false))
 }
 
-fn can_issue(dir: &Path) -> bool {
-    dir.join(Authority::Nodes.key_file()).exists()
+fn can_issue(dir: &Path) -> Result<bool, Error> {
+    Ok(exists(dir.join(Authority::Nodes.key_file()))?)
 }
 
 fn file_of(dir: &Path, name: &str) -> PathBuf {

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use sha2::{Digest as _, Sha256};
 use sha3::{Digest as _, Keccak256};
 use tutti_circuit::batch::{WORD_BYTES, Word, from_word, to_word};
-use tutti_files::{Access, Output, folder_of, follow_links, sync_folder};
+use tutti_files::{Access, Output, exists, folder_of, follow_links, look, sync_folder};
 
 pub use self::encoding::{decode_blobs, decode_records, encode_blobs};
 use self::kzg::PointBytes;
@@ -188,7 +188,7 @@ impl Blobs {
     /// If that name may be used again, [keep](Blobs::keep) them first.
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
         let openings = follow_links(&path.with_added_extension("json"));
-        if let Some(old) = openings.metadata().ok().filter(fs::Metadata::is_file) {
+        if let Some(old) = look(&openings)?.filter(fs::Metadata::is_file) {
             self.openings_mode.get_or_init(|| old.permissions());
             let deleted = fs::remove_file(&openings).and_then(|()| sync_folder(folder_of(&openings)));
             deleted.map_err(|error| FileError::Write { path: openings, error })?;
@@ -200,8 +200,8 @@ impl Blobs {
     /// They get the mode of those that [`Blobs::save`] deleted. A new file gets that of the blobs.
     pub fn save_openings(&self, path: &Path) -> Result<(), FileError> {
         let file = path.with_added_extension("json");
-        let of_blobs = path.metadata().ok().filter(fs::Metadata::is_file).map(|blobs| blobs.permissions());
-        let mode = self.openings_mode.get().cloned().or(of_blobs).filter(|_| !file.exists());
+        let of_blobs = look(path)?.filter(fs::Metadata::is_file).map(|blobs| blobs.permissions());
+        let mode = if exists(&file)? { None } else { self.openings_mode.get().cloned().or(of_blobs) };
         let access = if mode.is_some() { Access::Private } else { Access::Usual };
         Output::new(&file).write(self.openings().to_string().as_bytes(), access)?;
         let _ = mode.map(|mode| fs::set_permissions(&file, mode)); // Some file systems have no modes.

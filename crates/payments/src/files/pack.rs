@@ -6,7 +6,7 @@ use std::sync::mpsc;
 
 use bytes::Bytes;
 use tutti_circuit::batch::{Word, to_word};
-use tutti_files::{Access, Draft, Ending, Sink, Transaction};
+use tutti_files::{Access, Draft, Ending, Sink, Transaction, exists};
 
 use super::saving::Saving;
 use super::{AnyState, NO_DOMAIN, not_payments, open_rollup};
@@ -118,7 +118,7 @@ fn pack<R: Packable>(
     let PackFiles { payments, out, .. } = files;
     let batch_file = if let Sink::File(path) = out { Some(path) } else { None };
     // A file that is there already keeps the mode that its owner gave it.
-    let access = if batch_file.is_some_and(Path::exists) { Access::Usual } else { Access::Private };
+    let access = if batch_file.map_or(Ok(false), exists)? { Access::Usual } else { Access::Private };
     let mut out = Transaction::begin(out, &inputs, access)?;
     let room = packing.slots_max() as usize;
     let (input, packing) = match payments {
@@ -135,7 +135,7 @@ fn pack<R: Packable>(
         create_folder(&files.state.with_added_extension("blobs"))?;
     }
     let log = UndoLog::of_rules::<R>(files.state);
-    if !files.state.exists() && !packing.unchecked {
+    if !exists(files.state)? && !packing.unchecked {
         log.keep_genesis(&state)?;
     }
     let (before, first) = (state.snapshot(), state.checkpoint());

@@ -11,7 +11,7 @@ use ark_bls12_381::Fr;
 use serde::Deserialize;
 use serde::de::Error;
 use tutti_circuit::batch::{Word, from_word};
-use tutti_files::folder_of;
+use tutti_files::{exists, folder_of};
 
 use crate::disk::read;
 use crate::files::{AnyState, not_payments, open_rollup};
@@ -36,7 +36,8 @@ pub fn rebuild_files(
     batches: &[PathBuf],
     ends_at: Option<CheckpointWords>,
 ) -> Result<CheckpointWords, FileError> {
-    let _lock = StateFile::lock(state)?;
+    let state_file = StateFile::lock(state)?;
+    let state = state_file.path();
     match AnyState::open(state, genesis, Purpose::Other)? {
         AnyState::Bls12_381(first) => rebuild(first, state, batches, ends_at),
         AnyState::Bn254(_) => Err(FileError::BlobsOnBn254),
@@ -51,7 +52,8 @@ pub fn rebuild_rollup(
     batches: &[PathBuf],
     ends_at: CheckpointWords,
 ) -> Result<CheckpointWords, FileError> {
-    let _lock = StateFile::lock(state)?;
+    let state_file = StateFile::lock(state)?;
+    let state = state_file.path();
     rebuild(open_rollup(state)?, state, batches, Some(ends_at))
 }
 
@@ -92,7 +94,7 @@ fn apply_file<R: Packable<Field = Fr>>(
 ) -> Result<(), FileError> {
     let no_blobs = |error| FileError::Blobs { path: path.into(), error };
     let (bytes, before, [_, start]) = (read(path)?, state.snapshot(), state.checkpoint_words());
-    let list = if R::HAS_BRIDGE && Bridge::path(path).exists() { Bridge::read_list(path)? } else { Vec::new() };
+    let list = if R::HAS_BRIDGE && exists(Bridge::path(path))? { Bridge::read_list(path)? } else { Vec::new() };
     let mut in_list = list.iter().filter(|[_, key]| *key != Word::default()).filter_map(|[_, key]| from_word(key));
     let records = decode_records::<R>(&bytes).map_err(no_blobs)?;
     let sign_ups =
@@ -117,7 +119,7 @@ fn listed_keys(folder: &Path) -> Result<Keys, FileError> {
         key: Element<Fr>,
     }
     let path = folder.join("keys.json");
-    let bytes = if path.exists() { read(&path)? } else { Vec::new() };
+    let bytes = if exists(&path)? { read(&path)? } else { Vec::new() };
     let text = tutti_files::text::decode(&bytes);
     let sign_ups = serde_json::Deserializer::from_str(&text).into_iter::<Fields<SignUp>>();
     let keys = sign_ups.map(|read| read.map(|Fields(SignUp { index, key })| (index.0, key.0)));
@@ -135,7 +137,7 @@ fn named_point(path: &Path) -> Result<Option<(Word, String)>, FileError> {
         return Ok(Some((point, "its name".into())));
     }
     let path = path.with_added_extension("json");
-    if !path.exists() {
+    if !exists(&path)? {
         return Ok(None);
     }
     let openings = serde_json::from_str::<Openings>(&tutti_files::text::decode(&read(&path)?));

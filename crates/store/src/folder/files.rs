@@ -23,6 +23,8 @@ const PARTIAL_AGE_MAX: Duration = Duration::from_secs(300);
 const PARTIAL_BODY_AGE_MAX: Duration = Duration::from_secs(10);
 /// A write begins again if a delete removes its new, empty folder. Each attempt that fails needs another such delete.
 const ATTEMPTS_MAX: usize = 64;
+/// The pauses between the reads of a file that the disk does not give.
+const READ_AGAIN_AFTER: [Duration; 3] = [Duration::ZERO, Duration::from_millis(2), Duration::from_millis(20)];
 /// Each upload has a folder, so the folders that are remembered need a bound. Forgetting one costs a sync.
 const SYNCED_FOLDERS_MAX: usize = 1024;
 
@@ -65,11 +67,26 @@ impl Root {
         Ok(Space { free_bytes, total_bytes })
     }
 
-    /// Fails with [`ErrorKind::InvalidData`] if the name is taken by something that cannot be read.
+    /// Fails with [`ErrorKind::InvalidData`] if the name is taken by something that cannot be read. A disk that fails
+    /// one read has lost nothing, so that takes several reads in a row.
     pub fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
+        for pause in READ_AGAIN_AFTER {
+            match self.read_once(name) {
+                Err(error) if error.kind() == ErrorKind::InvalidData => std::thread::sleep(pause),
+                read => return read,
+            }
+        }
+        self.read_once(name)
+    }
+
+    fn read_once(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         let Some(mut file) = unless_missing(open_at(&self.0, name, OFlags::RDONLY))? else {
-            let is_broken_link = rustix::fs::readlinkat(&self.0, name, Vec::new()).is_ok();
-            return if is_broken_link { Err(ErrorKind::InvalidData.into()) } else { Ok(None) };
+            return match rustix::fs::readlinkat(&self.0, name, Vec::new()) {
+                Ok(_broken_link) => Err(ErrorKind::InvalidData.into()),
+                // The second is for an object that has been written since.
+                Err(Errno::NOENT | Errno::INVAL | Errno::NOTDIR) => Ok(None),
+                Err(error) => Err(error.into()),
+            };
         };
         let mut bytes = Vec::new();
         match file.read_to_end(&mut bytes).map_err(|error| (Errno::from_io_error(&error), error)) {
@@ -144,7 +161,7 @@ impl Root {
         let names = self.list(prefix)?;
         let since = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(UNSYNCED_AGE_MAX).as_secs();
         let is_recent = |name: &&str| {
-            rustix::fs::statat(&self.0, *name, AtFlags::empty()).is_ok_and(|found| found.st_ctime as u64 >= since)
+            rustix::fs::statat(&self.0, *name, AtFlags::empty()).map_or(true, |found| found.st_ctime as u64 >= since)
         };
         let files = names.iter().map(String::as_str).filter(is_recent);
         let recent = BTreeSet::from_iter(files.flat_map(|name| folders_down_to(name).chain(["."])));
@@ -181,7 +198,7 @@ impl Root {
                     self.sweep(&name);
                 } else if own_name.starts_with(".nfs") || [".", "..", "lost+found"].contains(&&*own_name) {
                     // These are the file system's own.
-                } else if self.is_folder(&name, entry.file_type()) {
+                } else if self.is_folder(&name, entry.file_type())? {
                     prefixes.push(name + "/");
                 } else {
                     names.push(name);
@@ -192,9 +209,15 @@ impl Root {
         Ok(names)
     }
 
-    fn is_folder(&self, name: &str, listed: FileType) -> bool {
-        let look = || rustix::fs::statat(&self.0, name, AtFlags::empty()).map(|it| FileType::from_raw_mode(it.st_mode));
-        listed.is_dir() || (!listed.is_file() && look().is_ok_and(FileType::is_dir))
+    fn is_folder(&self, name: &str, listed: FileType) -> io::Result<bool> {
+        if listed.is_dir() || listed.is_file() {
+            return Ok(listed.is_dir());
+        }
+        match rustix::fs::statat(&self.0, name, AtFlags::empty()) {
+            Ok(found) => Ok(FileType::from_raw_mode(found.st_mode).is_dir()),
+            Err(Errno::NOENT | Errno::NOTDIR | Errno::LOOP) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
     }
 
     fn sweep(&self, partial: &str) {
@@ -208,7 +231,13 @@ impl Root {
 
 /// Makes a root and the folders above it, durably and for their owner alone.
 pub fn make_root(root: &Path) -> io::Result<()> {
-    let missing = Vec::from_iter(root.ancestors().take_while(|folder| !folder.exists()));
+    let mut missing = Vec::new();
+    for folder in root.ancestors() {
+        if tutti_files::exists(folder)? {
+            break;
+        }
+        missing.push(folder);
+    }
     DirBuilder::new().recursive(true).mode(0o700).create(root)?;
     missing.into_iter().filter_map(Path::parent).try_for_each(|above| File::open(above)?.sync_all())
 }

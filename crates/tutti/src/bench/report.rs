@@ -95,7 +95,7 @@ impl<'a> Report<'a> {
         let label = is_one_of_several.then_some(name.as_str());
         let open = |out: &Path| -> Result<_> {
             let dir = label.map_or(out.to_owned(), |name| out.join(name));
-            let is_key_store = dir.join("manifest.json").exists();
+            let is_key_store = tutti_files::exists(dir.join("manifest.json"))?;
             anyhow::ensure!(!is_key_store, "{} holds keys; give --out another folder", dir.display());
             ["receipts", "timelines"].iter().try_for_each(|name| files::create_dir(&dir.join(name)))?;
             files::replace(&dir.join("verifying-key.hex"), (to_hex(keys.verifying_key()) + "\n").as_ref())?;

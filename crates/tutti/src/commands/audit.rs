@@ -216,7 +216,7 @@ fn check_files(stored: &Recipe, own: &Recipe) -> Result<()> {
 fn show_sources(circuit: &Request) -> Result<Option<String>> {
     use sha2::{Digest, Sha256};
     let Some(path) = circuit.circom_path() else { return Ok(None) };
-    ensure!(path.is_file(), "{} is no file; an audit needs the whole name of the .r1cs", path.display());
+    ensure!(tutti_files::is_file(path)?, "{} is no file; an audit needs the whole name of the .r1cs", path.display());
     let mut sums = std::collections::BTreeMap::<PathBuf, Sha256>::new();
     let add = |source: &std::path::Path, bytes: &[u8]| sums.entry(source.into()).or_default().update(bytes);
     // The wasm says which wires are a step's state.

@@ -146,7 +146,7 @@ impl Step {
         Tokens::load(dir)?; // A mistyped folder must not become a new set of credentials.
         let next = match self {
             Step::Begin { days } => {
-                let had_begun = rotation::has_begun(dir);
+                let had_begun = rotation::has_begun(dir)?;
                 rotation::begin(dir, days)?;
                 anyhow::ensure!(
                     !had_begun,
@@ -161,7 +161,7 @@ impl Step {
                 "When `tutti status` names no worker on the old authority, run `tutti credentials rotate finish`."
             }
             Step::Finish => {
-                let was_unfinished = rotation::is_unfinished(dir);
+                let was_unfinished = rotation::is_unfinished(dir)?;
                 rotation::finish(dir)?;
                 anyhow::ensure!(
                     was_unfinished,

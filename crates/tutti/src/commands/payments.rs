@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use serde_json::json;
 use tutti_client::{Batch, Client, State, Status};
-use tutti_files::{Ending, Output};
+use tutti_files::{Ending, Output, exists};
 use tutti_payments::{
     Blobs, Bridge, CheckpointWords, FileError, KIND, PackFiles, Packed, Packing, Rewound, Sink, Source, StateFile,
     Target, UndoLog, check_file, pack_files, rebuild_files,
@@ -202,7 +202,7 @@ pub struct Rewind {
 impl Rewind {
     /// Prints where the next batch will start.
     pub async fn run(self) -> Result<()> {
-        let has_state = self.state.exists() || UndoLog::of(&self.state).genesis().is_some();
+        let has_state = exists(&self.state)? || UndoLog::of(&self.state).genesis()?.is_some();
         ensure!(has_state, "there is no state at {}", self.state.display());
         // A batch that is being packed would change what "the last batch" means, so this does not wait for it.
         let state = StateFile::try_lock(&self.state)?;
@@ -306,7 +306,7 @@ pub struct Prune {
 
 impl Prune {
     pub async fn run(self) -> Result<()> {
-        ensure!(self.state.exists(), "there is no state at {}", self.state.display());
+        ensure!(exists(&self.state)?, "there is no state at {}", self.state.display());
         let deleted = match self.connection.client(BRIEFLY)?.last_proof().await? {
             Some(proof) => StateFile::lock(&self.state)?.prune(end_of(&proof)?, self.keep)?,
             None => 0,

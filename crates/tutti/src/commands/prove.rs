@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tutti_circom::{Files, Sink};
-use tutti_files::Output;
+use tutti_files::{Output, exists};
 use tutti_keys::{KeyKind, Secrecy};
 
 use super::circom::{Calculating, is_json, pack};
@@ -62,7 +62,7 @@ impl Options {
         let Files { r1cs, wasm, .. } = Files::find(&self.r1cs);
         let needs_wasm = self.steps.is_none() && is_json(&self.inputs[0]);
         ensure!(
-            !needs_wasm || wasm.exists() || !r1cs.exists(),
+            !needs_wasm || exists(&wasm)? || !exists(&r1cs)?,
             "an input in JSON needs the witness calculator {}; compile with --wasm, or give a .wtns file",
             wasm.display()
         );
@@ -104,7 +104,7 @@ impl Options {
             return Ok(());
         }
         // Nor is one on the weak curve. A folder that has a contract already must not be left with stale call data.
-        let has_contract = [VERIFIER_FILE, CALL_DATA_FILE].iter().any(|file| dir.join(file).exists());
+        let has_contract = exists(dir.join(VERIFIER_FILE))? || exists(dir.join(CALL_DATA_FILE))?;
         if keys.curve() == CurveName::Bn254 && self.curve.is_none() && !has_contract {
             eprintln!("  On chain    to get a contract on BN254 all the same, give --curve bn254");
         } else {
@@ -126,11 +126,11 @@ impl Options {
             Request { circuit, curve: self.curve, steps: self.steps, rows_log2: self.rows_log2, ..Request::default() };
         let store = dir.join(KEYS);
         let location = store.to_str().context("the folder's name is not UTF-8")?;
-        let has_keys = || store.join("manifest.json").exists();
+        let has_keys = || exists(store.join("manifest.json"));
         // Of several first proofs at once, one makes the keys and the others wait for them. Where the file cannot be
         // locked, the key store refuses all but one set.
-        let _turn = std::fs::File::open(r1cs).ok().filter(|circuit| !has_keys() && circuit.lock().is_ok());
-        if !has_keys() {
+        let _turn = if has_keys()? { None } else { std::fs::File::open(r1cs).ok().filter(|it| it.lock().is_ok()) };
+        if !has_keys()? {
             self.secrecy.protect_memory()?;
             return Keys::make(location, &request, Secrecy::Real, circuits).await;
         }

@@ -89,7 +89,7 @@ impl Rebuild {
 
 /// A folder's blobs, in the order of their numbers. Any other path stands for itself.
 fn files_in(path: &Path) -> Result<Vec<PathBuf>> {
-    if !path.is_dir() {
+    if !tutti_files::is_dir(path)? {
         return Ok(vec![path.into()]);
     }
     let mut numbered = Vec::new();

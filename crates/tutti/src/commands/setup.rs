@@ -78,7 +78,10 @@ impl Options {
         #[cfg(feature = "circom")]
         ensure!(
             !self.publish_wasm
-                || self.circuit.circom_path().is_some_and(|it| tutti_circom::Files::find(it).wasm.is_file()),
+                || self
+                    .circuit
+                    .circom_path()
+                    .map_or(Ok(false), |it| tutti_files::is_file(tutti_circom::Files::find(it).wasm))?,
             "--publish-wasm needs a circom --circuit that was compiled with --wasm"
         );
         self.circuit.keeps_wasm = self.publish_wasm;

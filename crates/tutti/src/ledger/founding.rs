@@ -67,7 +67,10 @@ impl Site {
 
     /// The first --data-dir that has a ledger.
     pub async fn labelled_data_dir(&self) -> Result<Option<&PathBuf>> {
-        for dir in self.data_dir.iter().filter(|dir| dir.exists()) {
+        for dir in &self.data_dir {
+            if !tutti_files::exists(dir)? {
+                continue;
+            }
             let label = admin::label(&Folder::new(dir)).await;
             if label.with_context(|| format!("cannot read {}", dir.display()))?.is_some() {
                 return Ok(Some(dir));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use tutti_files::exists;
 use tutti_keys::Secrecy;
 
 use super::Options;
@@ -39,7 +40,7 @@ impl Launch {
     /// Fills in `options` from the last launch in `dir`, if there was one, and reserves the ports.
     pub fn prepare(dir: &Path, options: &Options) -> Result<(Launch, Vec<Port>)> {
         let earlier = match dir.join(LAUNCH_FILE) {
-            file if file.exists() => files::read_json(&file)?,
+            file if exists(&file)? => files::read_json(&file)?,
             _ => Launch::default(),
         };
         let coordinators = options.coordinators.map_or(earlier.ports.len().max(1), usize::from);
@@ -81,7 +82,7 @@ impl Launch {
     /// The keys in `store` if they are for the circuit asked for, or new test keys if there are none.
     pub async fn keys(&self, store: &Path, circuits: &Arc<dyn Circuits>) -> Result<Keys> {
         let location = store.to_str().context("the folder's name is not UTF-8")?;
-        if !store.join("manifest.json").exists() {
+        if !exists(store.join("manifest.json"))? {
             // These test keys stay in the trial's own folder.
             let request = Request { keeps_wasm: true, ..self.circuit.clone() };
             return Keys::make(location, &request, Secrecy::TestSeed, circuits).await;

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
+use tutti_files::exists;
 use tutti_ledger::admin;
 
 use super::launch::Launch;
@@ -40,10 +41,10 @@ pub async fn prepare(dir: &Path, site: &Site, launch: &mut Launch) -> Result<()>
 
 async fn import_or_begin(dir: &Path, site: &Site, launch: &Launch) -> Result<()> {
     let own = dir.join(ARCHIVE).display().to_string();
-    let is_elsewhere = site.archive.as_ref() != Some(&own) && dir.join(ARCHIVE).exists();
+    let is_elsewhere = site.archive.as_ref() != Some(&own) && exists(dir.join(ARCHIVE))?;
     let from = Vec::from_iter((is_elsewhere && is_old(&own).await?).then_some(own));
     // Some earlier versions did not note that they had made a ledger.
-    if launch.ledger_made || dir.join("logs/coordinator-0.log").exists() {
+    if launch.ledger_made || exists(dir.join("logs/coordinator-0.log"))? {
         site.make_archive()?;
         ensure!(site.old_ledger(from.clone()).await?.is_some(), all_is_lost(dir, site, launch.ports.len() as u8));
     }

@@ -79,7 +79,7 @@ impl Options {
         let request = Request { fleet: Some(cluster.fleet), ..self.circuit_of(rollups) };
         let folder = cluster.dir.join(KEYS).join(&rollups.queues[0]);
         let store = folder.to_string_lossy();
-        if folder.join("manifest.json").exists() {
+        if tutti_files::exists(folder.join("manifest.json"))? {
             let are_right = Keys::open(&store, circuits).await?.are_for(&request)?;
             ensure!(are_right, "{store} holds keys for another scenario or scale; use a new --dir");
         } else {

@@ -38,7 +38,7 @@ impl Options {
     pub async fn run(self) -> Result<()> {
         let Options { out, follow, metrics, site } = self;
         ensure!(
-            out != "-" && Path::new(&out).metadata().ok().is_none_or(|found| found.is_dir()),
+            out != "-" && tutti_files::look(&out)?.is_none_or(|found| found.is_dir()),
             "a backup is a folder or a bucket, and `{out}` is neither; give another --out"
         );
         let same = |place: &Path| {
