@@ -60,19 +60,24 @@ async fn receive(call @ Call { node, queue, .. }: &Call, body: Body) -> Answer<R
     let (sender, received) = watch::channel(Received::default());
     let owner = resume::owner(call, &terms);
     let upload = Upload::new(queue.clone(), terms, owner, began, length, received, room.clone());
-    // The body is read while it is passed on. Reading never finishes, so only an answer ends the `select!`.
+    // The body is read until the request has its answer, so every wait for the seal ends with the body, or at its deadline.
     let receive = async {
         uploads.receive(body, &upload.terms, &room, &sender, async { fresh_uploads(call).await.map(drop) }).await;
         let _sealed = node.uploads.near_answer.token();
         std::future::pending().await
     };
-    let answer = tokio::select! {
+    tokio::select! {
         biased; // The prefix is in place before the first try.
         never = receive => never,
-        answer = deliver(call, &upload) => answer,
-    }?;
+        answer = answer_upload(call, &upload) => answer,
+    }
+}
+
+async fn answer_upload(call: &Call, upload: &Upload) -> Answer<Response> {
+    let answer = deliver(call, upload).await?;
     // A client takes such a refusal as final, and it may have come before the seal, where the copy is checked.
-    if answer.status().is_client_error() && answer.status() != StatusCode::TOO_MANY_REQUESTS {
+    let is_transient = matches!(answer.status(), StatusCode::REQUEST_TIMEOUT | StatusCode::TOO_MANY_REQUESTS);
+    if answer.status().is_client_error() && !is_transient {
         upload.check_before_refusal().await?;
     }
     Ok(answer)
