@@ -62,6 +62,7 @@ alloy_sol_types::sol! {
             bytes openings, bytes proof
         );
         function head() returns (uint64);
+        function keys(uint32 index) returns (uint256);
         function queue(uint64 number) returns (uint128 record, uint64 time, bool refunded);
     }
 

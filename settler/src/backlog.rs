@@ -41,7 +41,7 @@ pub struct Backlog {
     is_current: bool,
     /// The last proof that was read before the ledger went back. It may have rewound, so the queue is not whole without it.
     awaited: u64,
-    /// The first batch with no outcome that may rewind the queue.
+    /// The first batch beyond the follower's place that may rewind the queue.
     rewinding: Option<u64>,
 }
 
@@ -94,6 +94,8 @@ impl Backlog {
             )
         };
         self.is_current = false;
+        // Where a batch was last found to have an outcome that the list of outcomes lacked.
+        let mut overtaken_at = None;
         loop {
             match self.follower.next_page().await {
                 Ok(page) if page.is_empty() => {
@@ -101,6 +103,8 @@ impl Backlog {
                         self.read_again();
                     } else if self.read_waiting().await? {
                         break;
+                    } else if overtaken_at.replace(self.read_to) == Some(self.read_to) {
+                        bail!("batch {} has an outcome that the queue does not list yet", self.read_to + 1);
                     }
                 }
                 Ok(page) => {
@@ -142,14 +146,20 @@ impl Backlog {
         page.iter().any(|batch| !batch.lost && self.lost.contains(&batch.batch_id))
     }
 
-    /// Looks for a rewind among the batches that have no outcome. Returns false if one has got its outcome meanwhile.
+    /// Looks for a rewind among the batches that the follower has not given. Returns false if the first of them has got
+    /// its outcome meanwhile. A later one may have an outcome for long: a restore loses ids behind batches that still wait.
     async fn read_waiting(&mut self) -> Result<bool> {
-        let mut batch_id = self.read_to;
+        let (first, mut batch_id) = (self.read_to + 1, self.read_to);
         self.rewinding = loop {
             batch_id += 1;
             match self.client.batch(batch_id).await {
-                Ok(batch) if batch.state.is_final() => return Ok(false),
-                Ok(batch) if batch.rewinds => break Some(batch_id),
+                Ok(batch) if batch.state.is_final() && batch_id == first => return Ok(false),
+                Ok(batch) if batch.state.is_final() && self.client.batch(first).await?.state.is_final() => {
+                    return Ok(false);
+                }
+                Ok(batch) if batch.lost || batch.rewinds && !matches!(batch.state, State::Failed { .. }) => {
+                    break Some(batch_id);
+                }
                 Ok(_) => {}
                 Err(Error::Rejected { status: 404, .. }) => break None,
                 Err(error) => return Err(error.into()),

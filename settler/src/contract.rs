@@ -1,20 +1,30 @@
 //! Reads the settlement contract through an Ethereum node.
 
-use alloy_eips::BlockId;
+use std::time::Duration;
+
 use alloy_primitives::{Address, B256, Bytes, U256};
 use alloy_provider::{Provider, RootProvider};
 use alloy_rpc_types_eth::{TransactionInput, TransactionRequest};
 use alloy_sol_types::{SolCall, SolError, SolInterface};
-use alloy_transport::RpcError;
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use serde_json::json;
+use tokio::time::timeout;
 
 use crate::abi::{Base, Checkpoint, Plain, Rollup, WithBlobs};
-use crate::rpc::{self, node_error};
+use crate::bridge::Request;
+use crate::chain::Node;
+use crate::rpc::node_error;
 
 const READS_MAX: u32 = 5;
+const REQUESTS_AT_ONCE: usize = 16;
+/// For a read that a turn can do without. It is less than a block's time, since no transaction is withdrawn meanwhile.
+const SIDE_READ_TIME_MAX: Duration = Duration::from_secs(4);
 
 #[derive(Clone)]
 pub struct Contract {
+    chain: Node,
+    /// The same node, for its pool and its events.
     pub node: RootProvider,
     pub chain_id: u64,
     pub address: Address,
@@ -35,41 +45,52 @@ pub struct Position {
     pub last_batch: u64,
     pub state: Checkpoint,
     pub verifier: Address,
+    /// The number of the oldest unserved request.
+    pub next_request: u64,
     /// When the oldest unserved request was made, in seconds since 1970. It is 0 if none waits.
     pub oldest_request: u64,
 }
 
-enum Answer {
-    Returned(Bytes),
-    Reverted(Bytes),
-}
-
 impl Contract {
-    pub async fn connect(url: &str, address: Address) -> Result<Contract> {
-        let node = RootProvider::new(rpc::connect(url, None).context("cannot use --rpc")?);
-        let chain_id = node.get_chain_id().await.map_err(node_error)?;
-        let mut contract =
-            Contract { node, chain_id, address, operator: Address::ZERO, has_settle_from: false, has_requests: false };
-        contract.operator = contract.get(Base::operatorCall {}, BlockId::latest()).await?;
-        contract.has_requests = contract.view(address, Rollup::headCall {}, BlockId::latest()).await?.is_some();
-        contract.has_settle_from = contract.has_requests || contract.knows_settle_from().await?;
+    pub async fn connect(chain: Node, address: Address) -> Result<Contract> {
+        let (node, chain_id, block) =
+            (RootProvider::new(chain.0.clone()), chain.chain_id().await?, chain.head(0).await?.hash);
+        let mut contract = Contract {
+            chain,
+            node,
+            chain_id,
+            address,
+            operator: Address::ZERO,
+            has_settle_from: false,
+            has_requests: false,
+        };
+        contract.operator = contract.get(Base::operatorCall {}, block).await?;
+        contract.has_requests = contract.revert_of(Rollup::headCall {}.abi_encode(), block).await?.is_none();
+        contract.has_settle_from = contract.has_requests || contract.knows_settle_from(block).await?;
         Ok(contract)
     }
 
     /// A contract that has the function turns a stranger away by name. One that lacks it reverts with nothing.
-    async fn knows_settle_from(&self) -> Result<bool> {
+    async fn knows_settle_from(&self, block: B256) -> Result<bool> {
         let (zero, none) = (U256::ZERO, Bytes::new);
         let start = Checkpoint { root: zero, paymentsHash: zero };
         for input in [
             Plain::settleFromCall::new((start, 0, zero, zero, none())).abi_encode(),
             WithBlobs::settleFromCall::new((start, 0, zero, zero, 0, none(), none())).abi_encode(),
         ] {
-            let answer = self.call(request(self.address, input), BlockId::latest()).await?;
-            if matches!(answer, Answer::Reverted(data) if data[..] == Base::NotOperator::SELECTOR) {
+            if self.revert_of(input, block).await?.is_some_and(|data| data[..] == Base::NotOperator::SELECTOR) {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// For a call that must revert or return a value.
+    async fn revert_of(&self, input: Vec<u8>, block: B256) -> Result<Option<Bytes>> {
+        match self.chain.call(json!(request(self.address, input)), block).await? {
+            Ok(data) if data.is_empty() => bail!("the Ethereum node gave an empty answer"),
+            answer => Ok(answer.err()),
+        }
     }
 
     /// The position at the chain's head. `last` saves reading it again if the head has not moved.
@@ -85,16 +106,14 @@ impl Contract {
     /// A nonce from one block and a state from another would send a step twice. So the block is named by its hash. Anvil
     /// answers from a block that it is making all the same, so this is `None` if the nonce moves while the state is read.
     async fn try_position(&self, last: Option<Position>) -> Result<Option<Position>> {
-        let head = self.node.get_block(BlockId::latest()).await.map_err(node_error)?;
-        let head = head.context("the Ethereum node has no block")?.header;
+        let head = self.chain.head(last.map_or(0, |last| last.block_number)).await?;
         if let Some(last) = last.filter(|last| last.block_hash == head.hash) {
             return Ok(Some(last));
         }
-        let block = BlockId::from(head.hash);
-        let read_nonce =
-            async || self.node.get_transaction_count(self.operator).block_id(block).await.map_err(node_error);
+        let block = head.hash;
+        let read_nonce = async || self.node.get_transaction_count(self.operator).hash(block).await.map_err(node_error);
         let nonce = read_nonce().await?;
-        let (last_batch, root, payments_hash, verifier, oldest_request) = tokio::try_join!(
+        let (last_batch, root, payments_hash, verifier, (next_request, oldest_request)) = tokio::try_join!(
             self.get(Base::lastBatchIdCall {}, block),
             self.get(Base::rootCall {}, block),
             self.get(Base::paymentsHashCall {}, block),
@@ -103,72 +122,79 @@ impl Contract {
         )?;
         let position = Position {
             block_hash: head.hash,
-            block_number: head.number,
-            base_fee: head.base_fee_per_gas.context("the chain has no base fee (EIP-1559)")?.into(),
+            block_number: head.number.to(),
+            base_fee: head.base_fee_per_gas.context("the chain has no base fee (EIP-1559)")?.to(),
             nonce,
             last_batch,
             state: Checkpoint { root, paymentsHash: payments_hash },
             verifier,
+            next_request,
             oldest_request,
         };
         Ok((read_nonce().await? == nonce).then_some(position))
     }
 
-    async fn oldest_request(&self, block: BlockId) -> Result<u64> {
+    /// Its number and its time.
+    async fn oldest_request(&self, block: B256) -> Result<(u64, u64)> {
         if !self.has_requests {
-            return Ok(0);
+            return Ok((0, 0));
         }
         let number = self.get(Rollup::headCall {}, block).await?;
-        Ok(self.get(Rollup::queueCall { number }, block).await?.time)
+        Ok((number, self.get(Rollup::queueCall { number }, block).await?.time))
     }
 
-    /// It is 0 in a block from before the contract.
-    pub async fn last_batch_at(&self, block_number: u64) -> Result<u64> {
-        Ok(self.view(self.address, Base::lastBatchIdCall {}, block_number.into()).await?.unwrap_or(0))
+    /// `None` if the node knows of no contract in that block, which may be from before the contract.
+    pub async fn last_batch_at(&self, block_number: u64) -> Result<Option<u64>> {
+        let call = self.node.call(request(self.address, Base::lastBatchIdCall {}.abi_encode())).number(block_number);
+        let answer = timeout(SIDE_READ_TIME_MAX, call).await.context("the Ethereum node does not answer")?;
+        Ok(Base::lastBatchIdCall::abi_decode_returns(&answer.map_err(node_error)?).ok())
     }
 
-    pub async fn get<C: SolCall>(&self, call: C, block: BlockId) -> Result<C::Return> {
+    /// Whether the contract is seen to have these requests, from the number `first` on.
+    pub async fn has_requests(&self, first: u64, requests: impl Iterator<Item = Request>, at: &Position) -> bool {
+        let check = async |(number, Request { record, sign_up })| {
+            ensure!(self.get(Rollup::queueCall { number }, at.block_hash).await?.record == record);
+            if let Some((index, key)) = sign_up {
+                ensure!(self.get(Rollup::keysCall { index }, at.block_hash).await? == key);
+            }
+            Ok(())
+        };
+        let checks = stream::iter((first..).zip(requests)).map(check).buffer_unordered(REQUESTS_AT_ONCE);
+        matches!(timeout(SIDE_READ_TIME_MAX, checks.try_collect()).await, Ok(Ok(())))
+    }
+
+    pub async fn get<C: SolCall>(&self, call: C, block: B256) -> Result<C::Return> {
         self.view(self.address, call, block).await?.with_context(|| {
             format!(
-                "chain {} has no settlement contract at {}; check --contract and --rpc",
-                self.chain_id, self.address
+                "the node shows no settlement contract at {} on chain {}; check --contract and --rpc",
+                self.address, self.chain_id
             )
         })
     }
 
     /// `None` if there is no contract with that function at the address.
-    pub async fn view<C: SolCall>(&self, to: Address, call: C, block: BlockId) -> Result<Option<C::Return>> {
-        Ok(match self.call(request(to, call.abi_encode()), block).await? {
-            Answer::Returned(data) => C::abi_decode_returns(&data).ok(),
-            Answer::Reverted(_) => None,
-        })
+    pub async fn view<C: SolCall>(&self, to: Address, call: C, block: B256) -> Result<Option<C::Return>> {
+        self.chain.view(to, call, block).await
     }
 
     /// Runs a transaction at no cost, and fails with the contract's error if it would revert.
     pub async fn rehearse(&self, transaction: TransactionRequest, at: &Position) -> Result<()> {
-        let Answer::Reverted(data) = self.call(transaction, at.block_hash.into()).await? else { return Ok(()) };
+        let Err(data) = self.chain.call(json!(transaction), at.block_hash).await? else { return Ok(()) };
         match Base::BaseErrors::abi_decode(&data) {
             Ok(Base::BaseErrors::Frozen(_)) => bail!("the contract is frozen for good: a request waited too long"),
             Ok(Base::BaseErrors::NotTheNextRequest(Base::NotTheNextRequest { number, .. })) => {
                 bail!(
-                    "the batch does not serve the contract's request {number}, as after a reorg; rewind the sequencer"
+                    "the batch does not serve the contract's request {number}. The node may be behind. If a reorg has changed \
+                     that request, the sequencer says what to do"
                 )
+            }
+            Ok(error @ Base::BaseErrors::PrecompileFailed(_)) => {
+                bail!("the contract would revert with {error:?}, as it does with too little gas; check --gas-limit")
             }
             Ok(error) => bail!("the contract would revert with {error:?}"),
             Err(_) => bail!(
                 "the contract would revert with {data}; check --gas-limit, and that the keys and the contract agree on blobs"
             ),
-        }
-    }
-
-    async fn call(&self, transaction: TransactionRequest, block: BlockId) -> Result<Answer> {
-        match self.node.call(transaction).block(block).await {
-            Ok(data) => Ok(Answer::Returned(data)),
-            // Nodes agree on no code for a revert, only on the word.
-            Err(RpcError::ErrorResp(error)) if error.message.contains("revert") => {
-                Ok(Answer::Reverted(error.as_revert_data().unwrap_or_default()))
-            }
-            Err(error) => Err(node_error(error)),
         }
     }
 }

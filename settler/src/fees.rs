@@ -14,6 +14,8 @@ use alloy_primitives::U256;
 const PRICE_RISE_DIVISOR: u128 = 8;
 /// The least tip to try once a lower one has been refused. It is geth's default floor.
 const RETRIED_TIP_MIN: u128 = 1_000_000;
+/// By default geth, erigon, besu and reth refuse a transaction that could cost more than an ether. Reth counts the blobs.
+const NODES_COST_MAX: u128 = 10u128.pow(18);
 /// Each bid for a withdrawal is this many times the one before, so that few are needed.
 const WITHDRAWAL_FACTOR: u128 = 4;
 
@@ -50,6 +52,16 @@ pub struct Caps {
 }
 
 impl Caps {
+    /// The caps under which no step of this size could cost more than nodes allow. If no block would take such a step
+    /// now, they stay as they are, since the node may have been told to allow more.
+    pub fn for_step(self, gas_limit: u64, blobs: usize, prices: Prices) -> Caps {
+        let blob_gas = blobs as u128 * u128::from(DATA_GAS_PER_BLOB);
+        let blob = self.blob.min(NODES_COST_MAX.checked_div(blob_gas).unwrap_or(u128::MAX));
+        let left = NODES_COST_MAX - under_half(blob) * blob_gas;
+        let lower = Caps { gas: self.gas.min(2 * left / u128::from(gas_limit.max(1))), blob };
+        if lower.shortfall(prices).is_none() { lower } else { self }
+    }
+
     pub fn first(self, prices: Prices) -> Bid {
         // Doubling would never raise a tip of 0.
         let tip = prices.tip.max(1);
@@ -183,6 +195,25 @@ mod tests {
                     assert!(withdrawals.iter().any(is_taken), "{node:?} lets nothing withdraw {old:?} at {base}");
                 }
             }
+        }
+    }
+
+    #[test]
+    fn no_bid_for_a_step_could_cost_more_than_nodes_allow_while_a_block_could_take_it() {
+        const GWEI: u128 = 1_000_000_000;
+        let sizes = [(1_500_000, 0), (5_100_000, 1), (crate::gas::limit(1_500_000, 512, 512), 6), (1 << 24, 6)];
+        for ((gas_limit, blobs), cap) in sizes.into_iter().flat_map(|size| [200, 400, 5000].map(|cap| (size, cap))) {
+            let caps = Caps { gas: cap * GWEI, blob: cap * GWEI };
+            let prices = |base| Prices { tip: GWEI, base: base * GWEI, blob: (blobs > 0).then_some(GWEI) };
+            for prices in [1, 29].map(prices) {
+                let caps = caps.for_step(gas_limit, blobs, prices);
+                let raises = std::iter::successors(Some(caps.first(prices)), |&last| caps.raise(last, prices));
+                let tips = std::iter::successors(Some(caps.first(prices)), |&last| caps.with_higher_tip(last));
+                for bid in raises.chain(tips) {
+                    assert!(bid.gas > prices.base && bid.cost_max(gas_limit, blobs) <= NODES_COST_MAX, "{bid:?}");
+                }
+            }
+            assert_eq!(caps.for_step(gas_limit, blobs, prices(700)).gas, caps.gas);
         }
     }
 

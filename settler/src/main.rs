@@ -9,8 +9,11 @@
 mod abi;
 mod backlog;
 mod blobs;
+mod bridge;
+mod chain;
 mod contract;
 mod fees;
+mod gas;
 mod metrics;
 mod options;
 mod pool;
@@ -53,7 +56,7 @@ async fn main() -> ExitCode {
     }
 }
 
-/// Only the start can fail. Later, whatever goes wrong is logged once, and tried again.
+/// Only wrong settings end the settler. Whatever else goes wrong is logged once, and tried again.
 async fn run(options: Options) -> Result<()> {
     let mut settler = Settler::connect(&options).await?;
     let page = metrics::serve(options.metrics).await?;

@@ -11,6 +11,7 @@ use clap::{ArgGroup, Parser, value_parser};
 use tutti_client::{Client, LedgerId, Url};
 
 use crate::fees::Caps;
+use crate::gas;
 use crate::proof::Proof;
 
 /// How long the cluster may hold a turn up.
@@ -80,8 +81,8 @@ pub struct Options {
     /// The most to pay for a unit of blob gas. A batch bids at most half, so that it can be withdrawn
     #[arg(long, default_value = "200", value_name = "GWEI", value_parser = wei)]
     pub blob_fee_max: u128,
-    /// Each transaction's gas limit, to which a bridge list adds its own. Gas that is not used is not paid for
-    #[arg(long, default_value_t = 1_500_000, value_name = "GAS")]
+    /// Each transaction's gas limit, to which a bridge list adds its own, up to 2^24 in all. Gas that is not used is not paid for
+    #[arg(long, default_value_t = gas::BASE_DEFAULT, value_name = "GAS")]
     pub gas_limit: u64,
     /// The most transactions that wait for a block at once
     #[arg(long, default_value_t = 4, value_name = "COUNT", value_parser = value_parser!(u8).range(1..=16))]
@@ -115,7 +116,8 @@ impl Options {
 
     /// A client with the token and the authorities that the files have now, if those can be used. A pipe can be read only once.
     pub fn cluster_again(&self) -> Option<Client> {
-        self.ca.iter().chain([&self.token_file]).all(|path| path.is_file()).then(|| self.cluster().ok())?
+        let is_file = |path| matches!(tutti_files::is_file(path), Ok(true));
+        self.ca.iter().chain([&self.token_file]).all(is_file).then(|| self.cluster().ok())?
     }
 
     pub fn cluster(&self) -> Result<Client> {

@@ -54,8 +54,9 @@ impl<'a> Route<'a> {
         }
         if let Some(id) = rewinding.filter(|_| !route.proofs.is_empty()) {
             route.proofs.clear();
-            route.obstacle =
-                Some(anyhow!("batch {id} may rewind the queue, so nothing is settled until it has an outcome"));
+            route.obstacle = Some(anyhow!(
+                "batch {id} may rewind the queue, so nothing is settled until it and those before it have outcomes"
+            ));
         }
         let left_out = Vec::from_iter(proofs.iter().filter(|proof| !route.has(proof.batch_id, proof.end)));
         let starts = HashSet::<Checkpoint>::from_iter(left_out.iter().map(|proof| proof.start));

@@ -10,8 +10,9 @@ use alloy_primitives::B256;
 use anyhow::{Error, Result};
 use tracing::{info, warn};
 
+use crate::bridge;
 use crate::contract::Position;
-use crate::fees::{Bid, Caps};
+use crate::fees::{Bid, Caps, Prices};
 use crate::options::Options;
 use crate::pool::{Pool, Submitted};
 use crate::step::{Payload, Step};
@@ -38,6 +39,8 @@ pub struct Offer {
     bid: Bid,
     /// The head when this bid was first made.
     block_number: u64,
+    /// Whether its fees can go no higher.
+    is_last: bool,
     /// Whether the pool took it. If not, another transaction had the nonce.
     was_taken: bool,
 }
@@ -60,6 +63,8 @@ pub enum Pooled {
     Another,
     /// The same, but the node shows that it makes this very step. So the next step can follow.
     Alike,
+    /// None, since the step might revert. It waits until it is the first, and can be rehearsed.
+    NotYet,
 }
 
 /// Why the node has refused a step.
@@ -112,7 +117,7 @@ impl Sender {
 
     /// Whether a transaction waits whose fees cannot be raised.
     pub fn is_at_cap(&self) -> bool {
-        self.offers.values().any(|offer| self.caps.is_last(offer.bid))
+        self.offers.values().any(|offer| offer.is_last)
     }
 
     /// `last_check` runs each time that a transaction is signed, and its failure keeps that from the node.
@@ -123,34 +128,46 @@ impl Sender {
         at: &Position,
         last_check: impl AsyncFnMut() -> Result<()>,
     ) -> Result<Pooled> {
-        let prices = async || self.pool.prices(step.has_blobs(), at).await;
         let last = match self.offers.get(&nonce).cloned() {
             Some(last) if last.was_taken && last.step != *step => return Ok(Pooled::Outdated),
             Some(last) if last.step == *step && (last.was_taken || self.pool.next_free_nonce().await? > nonce) => last,
-            _ => {
-                let bid = self.caps.first(prices().await?);
-                return self.send(step, nonce, bid, at, last_check).await;
-            }
+            _ => return self.send(step, nonce, Caps::first, at, last_check).await,
         };
         let is_stuck = at.block_number.saturating_sub(last.block_number) >= self.raise_after_blocks;
-        let bid = match (is_stuck, last.was_taken) {
-            (true, true) => self.caps.raise(last.bid, prices().await?).unwrap_or(last.bid),
-            (true, false) => self.caps.raise_as_far_as_allowed(last.bid, prices().await?),
-            (false, _) => last.bid,
-        };
+        let mut bid = last.bid;
+        if is_stuck {
+            let payload = self.payload(step, nonce).await?;
+            let (caps, prices) = self.terms(step, &payload, at).await?;
+            bid = match last.was_taken {
+                true => caps.raise(bid, prices).unwrap_or(bid),
+                false => caps.raise_as_far_as_allowed(bid, prices),
+            };
+        }
         if bid == last.bid && self.pool.has(last.hash).await? {
             return Ok(Pooled::Ours);
         }
-        let pooled = self.send(step, nonce, bid, at, last_check).await?;
+        let pooled = self.send(step, nonce, |_, _| bid, at, last_check).await?;
         self.raises += u64::from(bid != last.bid && pooled == Pooled::Ours);
         Ok(pooled)
+    }
+
+    async fn terms(&self, step: &Step, payload: &Payload, at: &Position) -> Result<(Caps, Prices)> {
+        let prices = self.pool.prices(step.has_blobs(), at).await?;
+        Ok((self.caps.for_step(payload.gas_limit(self.gas_limit), step.blob_count(), prices), prices))
+    }
+
+    /// Whether the contract has the requests that a step would serve, after those of the steps before it.
+    async fn serves_the_next_requests(&self, payload: &Payload, nonce: u64, at: &Position) -> bool {
+        let earlier = self.payloads.range(at.nonce..nonce).flat_map(|(_, (_, it))| bridge::requests(&it.bridge));
+        let first = at.next_request + earlier.count() as u64;
+        self.pool.contract.has_requests(first, bridge::requests(&payload.bridge), at).await
     }
 
     async fn send(
         &mut self,
         step: &Step,
         nonce: u64,
-        mut bid: Bid,
+        choose_bid: impl FnOnce(Caps, Prices) -> Bid,
         at: &Position,
         mut last_check: impl AsyncFnMut() -> Result<()>,
     ) -> Result<Pooled> {
@@ -158,10 +175,14 @@ impl Sender {
         let stops = |nonces, cause| if was_never_taken { Unsendable { nonces, cause }.into() } else { cause };
         let unsendable = |cause| stops(nonce..nonce + 1, cause);
         let payload = self.payload(step, nonce).await.map_err(|cause| stops(nonce..u64::MAX, cause))?;
-        let gas_limit = self.gas_limit.saturating_add(payload.bridge_gas);
-        // A later step starts from a state that no block has yet. If it reverts, it is the first step next time.
+        let gas_limit = payload.gas_limit(self.gas_limit);
+        let (caps, prices) = self.terms(step, &payload, at).await?;
+        let mut bid = choose_bid(caps, prices);
+        // A later step starts from a state that no block has yet, so only its requests can be checked.
         if nonce == at.nonce {
             self.pool.contract.rehearse(self.pool.request(&payload, gas_limit), at).await.map_err(unsendable)?;
+        } else if !self.serves_the_next_requests(&payload, nonce, at).await {
+            return Ok(Pooled::NotYet);
         }
         // A node may want more than the tip that it suggests, and each kind says so in its own words. So higher tips are
         // tried after any refusal that nothing else explains. Each round starts from the lowest, lest a long trouble of
@@ -183,7 +204,7 @@ impl Sender {
                 break (hash, false);
             }
             let (refusal, has_tried_tips) = first_refusal.take().map_or((refusal, false), |first| (first, true));
-            match (cause, self.caps.with_higher_tip(bid)) {
+            match (cause, caps.with_higher_tip(bid)) {
                 (Cause::Cap(shortfall), _) => return Err(unsendable(refusal.context(shortfall))),
                 (Cause::Unknown, Some(higher)) if may_try_tips => (bid, first_refusal) = (higher, Some(refusal)),
                 _ => {
@@ -193,14 +214,16 @@ impl Sender {
             }
         };
         let same_bid = self.offers.get(&nonce).filter(|last| last.bid == bid);
-        if was_taken && same_bid.is_none() && self.caps.is_last(bid) {
+        let is_last = caps.is_last(bid);
+        if was_taken && same_bid.is_none() && is_last {
             warn!(
                 nonce,
-                "the fees to {step} are at half of --fee-max and --blob-fee-max, and will not be raised again"
+                "the fees to {step} are at half of --fee-max and --blob-fee-max, or at the ether that nodes allow, and will \
+                 not be raised again"
             );
         }
         let block_number = same_bid.map_or(at.block_number, |last| last.block_number);
-        self.offers.insert(nonce, Offer { step: step.clone(), hash, bid, block_number, was_taken });
+        self.offers.insert(nonce, Offer { step: step.clone(), hash, bid, block_number, is_last, was_taken });
         if was_taken {
             return Ok(Pooled::Ours);
         }

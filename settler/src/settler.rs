@@ -7,16 +7,21 @@ use anyhow::{Context, Result, bail, ensure};
 use tracing::{info, warn};
 
 use crate::backlog::Backlog;
+use crate::chain::{Node, wait_for};
 use crate::contract::{Contract, Position};
 use crate::metrics::Figures;
 use crate::options::Options;
 use crate::pool::Pool;
 use crate::proof::Proof;
 use crate::route::{Route, Rules};
+use crate::rpc;
 use crate::sender::{Pooled, Sender, Unsendable};
 use crate::step::Step;
 use crate::verifiers::Verifiers;
 use crate::withdrawals::Withdrawals;
+
+/// The most batches that settlers put in one block, which is the highest `--in-flight-max`.
+const BATCHES_PER_BLOCK_MAX: u64 = 16;
 
 pub struct Settler {
     contract: Contract,
@@ -38,9 +43,10 @@ impl Settler {
     pub async fn connect(options: &Options) -> Result<Settler> {
         // First, since the cluster's client chooses the process's provider of TLS.
         let cluster = options.cluster()?;
-        let contract = Contract::connect(&options.rpc, options.contract).await?;
+        let node = Node(rpc::connect(&options.rpc, None).context("cannot use --rpc")?);
+        let contract = wait_for(|| Contract::connect(node.clone(), options.contract)).await;
         let pool = Rc::new(Pool::new(contract.clone(), options)?);
-        let mut settler = Settler {
+        let settler = Settler {
             backlog: Backlog::new(cluster, options.receipts()?, options.hold_after),
             verifiers: Verifiers::new(contract.clone(), &options.verifier),
             sender: Sender::new(pool.clone(), options),
@@ -48,22 +54,22 @@ impl Settler {
             rules: Rules { hold_after: options.hold_after, has_blobs: options.blobs.is_some() },
             confirmations: options.confirmations,
             in_flight_max: options.in_flight_max.into(),
-            position: contract.position(None).await?,
+            position: wait_for(|| contract.position(None)).await,
             confirmed: (0, B256::ZERO),
             done_for: None,
             contract,
         };
         let Contract { chain_id, operator, .. } = settler.contract;
         info!(chain_id, %operator, last_batch = settler.position.last_batch, "following {}", options.queue);
-        settler.read_chain().await?;
         Ok(settler)
     }
 
-    /// The queue is read even if the node is down, so that the lag shows. While the cluster is down, withdrawals go on, but
-    /// no step is sent: the queue may have been rewound since it was read.
+    /// The queue is read even if the node is down, so that the lag shows. While the chain or the queue cannot be read,
+    /// withdrawals go on, but no step is sent: the queue may have been rewound since it was read.
     pub async fn turn(&mut self, options: &Options) -> Result<()> {
         let done_for = self.done_for.take();
         let chain = self.read_chain().await;
+        let confirmed = self.read_confirmed().await.context("cannot tell which batches are confirmed");
         let at = self.position;
         let queue = self.backlog.read(at.last_batch).await.context("cannot read the queue");
         if queue.is_err()
@@ -71,11 +77,10 @@ impl Settler {
         {
             self.backlog.set_client(cluster);
         }
-        chain?;
         let route = self.backlog.route(at.last_batch, at.state, self.rules);
         let route = route.unwrap_or_else(|| Route::unknown(self.rules));
-        self.withdrawals.tend(&route, &mut self.sender.offers, &at).await?;
-        queue?;
+        let tended = self.withdrawals.tend(&route, &mut self.sender.offers, &at).await;
+        chain.and(tended).and(queue)?;
         route.obstacle.map_or(Ok(()), Err)?;
         let seen = Some((at.block_hash, self.backlog.last_proven()));
         if seen != done_for {
@@ -89,7 +94,7 @@ impl Settler {
             offered.and(planned)?;
         }
         self.done_for = seen;
-        Ok(())
+        confirmed
     }
 
     async fn read_chain(&mut self) -> Result<()> {
@@ -101,33 +106,43 @@ impl Settler {
         } else if now.last_batch > before.last_batch {
             info!(batch = now.last_batch, block = now.block_number, "included");
         }
-
-        let (was_confirmed, read_at) = self.confirmed;
-        if read_at != now.block_hash {
-            let deep = now.block_number.saturating_sub(self.confirmations - 1);
-            let confirmed = self.contract.last_batch_at(deep).await?.min(now.last_batch);
-            if confirmed > was_confirmed {
-                info!(batch = confirmed, "confirmed");
-            }
-            self.confirmed = (confirmed, now.block_hash);
-            self.backlog.start_after(confirmed);
-        }
         Ok(())
+    }
+
+    /// While the node does not say, no more batches are confirmed.
+    async fn read_confirmed(&mut self) -> Result<()> {
+        let (now, (was_confirmed, read_at)) = (self.position, self.confirmed);
+        if read_at == now.block_hash {
+            return Ok(());
+        }
+        let answer = self.contract.last_batch_at(now.block_number.saturating_sub(self.confirmations - 1)).await;
+        let known = answer.as_ref().ok().copied().flatten();
+        let confirmed = known.unwrap_or(was_confirmed).min(now.last_batch);
+        if confirmed > was_confirmed {
+            info!(batch = confirmed, "confirmed");
+        }
+        self.confirmed = (confirmed, if answer.is_ok() { now.block_hash } else { read_at });
+        // A silence must not have the whole queue read again.
+        let surely_deep = now.last_batch.saturating_sub(self.confirmations.saturating_mul(BATCHES_PER_BLOCK_MAX));
+        self.backlog.start_after(if known.is_some() { confirmed } else { confirmed.max(surely_deep) });
+        answer.map(drop)
     }
 
     async fn offer(&mut self, steps: &[Step], route: &[u64], blobs_max: usize) -> Result<()> {
         // A node's pool takes an account's transactions with blobs, or those without, but not both at once.
         let alike = steps.iter().take_while(|step| step.has_blobs() == steps[0].has_blobs());
+        let mut settled = 0;
         for (nonce, step) in (self.position.nonce..).zip(alike.take(self.in_flight_max)) {
             // The steps after a withdrawal, or after a transaction that may do something else, would revert.
-            if !self.withdrawals.make_way(nonce, blobs_max, &self.position).await? {
+            if !self.withdrawals.make_way(nonce, route[settled], blobs_max, &self.position).await? {
                 break;
             }
+            settled += usize::from(matches!(step, Step::Settle { .. }));
             let last_check = async || check_route(&mut self.backlog, route, self.position, self.rules).await;
             let pooled = self.sender.offer(step, nonce, &self.position, last_check).await;
             match pooled.with_context(|| format!("cannot {step}"))? {
                 Pooled::Ours | Pooled::Alike => {}
-                Pooled::Another => break,
+                Pooled::Another | Pooled::NotYet => break,
                 Pooled::Outdated => return self.withdraw_from(nonce).await,
             }
         }

@@ -14,9 +14,7 @@ use crate::abi::WithBlobs::WithBlobsCalls;
 use crate::abi::{Base, Checkpoint, Plain, Rollup, WithBlobs};
 use crate::blobs::{self, Opened};
 use crate::proof::{Binding, Proof};
-
-/// What each pair of words in a bridge list adds to the gas limit.
-const PAIR_GAS: u64 = 10_000;
+use crate::{bridge, gas};
 
 #[derive(Clone, PartialEq)]
 pub enum Step {
@@ -27,8 +25,7 @@ pub enum Step {
 pub struct Payload {
     pub input: Bytes,
     pub sidecar: Option<Sidecar>,
-    /// What it needs on top of `--gas-limit`.
-    pub bridge_gas: u64,
+    pub bridge: Vec<U256>,
 }
 
 impl Payload {
@@ -37,8 +34,12 @@ impl Payload {
         Payload { sidecar: (blobs > 0).then(|| blobs::empty(blobs)), ..Payload::of(Base::operatorCall {}) }
     }
 
+    pub fn gas_limit(&self, base: u64) -> u64 {
+        gas::limit(base, self.bridge.len() / 2, bridge::payouts(&self.bridge))
+    }
+
     fn of(call: impl SolCall) -> Payload {
-        Payload { input: call.abi_encode().into(), sidecar: None, bridge_gas: 0 }
+        Payload { input: call.abi_encode().into(), sidecar: None, bridge: Vec::new() }
     }
 }
 
@@ -67,9 +68,8 @@ impl Step {
                     }
                     _ => Opened::default(),
                 };
-                let bridge_gas = PAIR_GAS * (bridge.len() / 2) as u64;
-                let input = settle_call(proof, *is_routed, openings.into(), bridge, has_settle_from);
-                Ok(Payload { input: input.into(), sidecar: proof.has_blobs().then_some(sidecar), bridge_gas })
+                let input = settle_call(proof, *is_routed, openings.into(), bridge.clone(), has_settle_from);
+                Ok(Payload { input: input.into(), sidecar: proof.has_blobs().then_some(sidecar), bridge })
             }
         }
     }

@@ -80,7 +80,7 @@ impl Verifiers {
     }
 
     async fn check(&self, address: Address, key: B256, at: &Position) -> Result<Option<Verifier>> {
-        let block = at.block_hash.into();
+        let block = at.block_hash;
         let (is_allowed, digest, routed_to) = tokio::try_join!(
             self.contract.get(Base::isAllowedCall { verifier: address }, block),
             self.contract.view(address, keyDigestCall {}, block),

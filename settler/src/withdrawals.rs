@@ -39,6 +39,8 @@ pub struct Withdrawals {
     stepless: Range<u64>,
     /// The same, if the try before that agreed, and until one turn has acted on it. So a failed withdrawal stops no step.
     stuck: Range<u64>,
+    /// The route's batches that another settler could have sent an abandoned batch in place of, as of this turn.
+    contested: BTreeSet<u64>,
 }
 
 #[derive(Clone, Copy)]
@@ -66,6 +68,8 @@ struct Doubt {
     far_forks: usize,
     /// The nonces at which the pool has had a sound transaction of this settler's since the doubt began.
     cleared: BTreeSet<u64>,
+    /// The route's batches that follow a fork, and whose first nonce has had a withdrawal since the doubt began.
+    safe_forks: BTreeSet<u64>,
 }
 
 impl Withdrawals {
@@ -80,6 +84,7 @@ impl Withdrawals {
             sent: BTreeSet::new(),
             stepless: 0..0,
             stuck: 0..0,
+            contested: BTreeSet::new(),
         }
     }
 
@@ -99,6 +104,9 @@ impl Withdrawals {
         self.update_doubt(route, at).await?;
         self.sent = self.sent.split_off(&at.last_batch);
         self.sent.extend(offers.values().filter_map(Offer::pooled_batch));
+        let forks = || route.forks.iter().filter_map(|&fork| Some((fork, route.proofs.get(fork)?.batch_id)));
+        let is_contested = |&(fork, _): &_| route.is_in_one_run(fork) && !route.off.is_subset(&self.sent);
+        self.contested = forks().filter(is_contested).map(|(_, batch_id)| batch_id).collect();
         if route.off.is_empty() && self.waiting.is_empty() && !offers.values().any(|offer| strays(offer, route)) {
             return Ok(());
         }
@@ -116,11 +124,13 @@ impl Withdrawals {
             let may_be_taken = nonce < next_free || nonce == next_free && uses_up_next;
             outcome = outcome.and(self.tend_nonce(nonce, may_be_taken, route, offers, at).await);
         }
+        let withdrawn = forks().filter(|&(fork, _)| self.waiting.contains_key(&(at.nonce + fork as u64)));
+        self.doubt.safe_forks.extend(withdrawn.map(|(_, batch_id)| batch_id));
         outcome
     }
 
     /// Whether only a withdrawal would stop another settler's transactions from this nonce on, which this node has dropped
-    /// and its peers have not. A step would use the nonce, and the steps after it would use the next ones.
+    /// and its peers have not. If there is a step for the nonce, [`Withdrawals::make_way`] sees to it.
     fn may_wait_elsewhere(&self, nonce: u64, route: &Route<'_>, at: &Position) -> bool {
         // A step whose nonce a block has used since the last try holds nothing up.
         let is_stuck = self.stuck.start >= at.nonce && self.stuck.contains(&nonce);
@@ -138,7 +148,25 @@ impl Withdrawals {
 
     /// Whether a step may take this nonce. If it is free, it may be a gap, behind which a node that hides its pool has an
     /// earlier settler's transaction for an abandoned batch. Then each nonce in doubt is used up first, the last one first.
-    pub async fn make_way(&mut self, nonce: u64, blobs_max: usize, at: &Position) -> Result<bool> {
+    ///
+    /// A free nonce at a fork gets a withdrawal too. Peers may have a transaction for it that this node has dropped, and a
+    /// step's bid would not replace that one there. `batch_id` is the batch that the step settles, or prepares for.
+    pub async fn make_way(&mut self, nonce: u64, batch_id: u64, blobs_max: usize, at: &Position) -> Result<bool> {
+        if !self.clear_gap(nonce, blobs_max, at).await? {
+            return Ok(false);
+        }
+        let Doubt { safe_forks, first_below_nonce, .. } = &self.doubt;
+        let is_in_doubt =
+            self.contested.contains(&batch_id) && !safe_forks.contains(&batch_id) && nonce < *first_below_nonce;
+        if is_in_doubt && nonce >= self.pool.next_free_nonce().await? {
+            self.withdraw(nonce, blobs_max, at).await.context(TOO_LATE)?;
+            self.doubt.safe_forks.insert(batch_id);
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    async fn clear_gap(&mut self, nonce: u64, blobs_max: usize, at: &Position) -> Result<bool> {
         let may_release = nonce + 1 < self.doubt.first_below_nonce && !self.doubt.off_route.is_subset(&self.sent);
         if self.has(nonce)
             || !may_release
@@ -180,11 +208,13 @@ impl Withdrawals {
                 && route.off.difference(&doubt.off_route).any(|&id| id <= route.last);
             if has_fork_come_near || is_one_abandoned || route.off.first() != doubt.off_route.first() {
                 doubt.first_below_nonce = doubt.below_nonce;
+                doubt.safe_forks.clear();
             }
         }
         // A transaction of this settler's own is valid again too, if the reorg has dropped its withdrawal.
         if at.nonce < doubt.nonce {
             self.sent.clear();
+            doubt.safe_forks.clear();
         }
         (doubt.off_route, doubt.nonce, doubt.had_obstacle) = (route.off.clone(), at.nonce, route.obstacle.is_some());
         Ok(())
@@ -251,11 +281,18 @@ impl Withdrawals {
             fee_to_beat = last.fee;
         }
         let blobs_max = last.map_or(blobs_max, |last| last.blobs.max(blobs_max));
-        let bids = self.caps.withdrawals(self.pool.prices(blobs_max > 0, at).await?);
+        let mut bids = self.caps.withdrawals(self.pool.prices(blobs_max > 0, at).await?);
+        let mut forms = Vec::from_iter(BTreeSet::from([0, blobs_max]));
+        // A node that has the old transaction refuses whatever does not replace it. One that has dropped it takes anything,
+        // so the withdrawal must then be the one that is likeliest to replace it at the peers.
+        if fee_to_beat == 0 && nonce >= self.pool.next_free_nonce().await? {
+            bids.reverse();
+            forms.reverse();
+        }
         let mut refusals = BTreeSet::new();
         for bid in bids.into_iter().filter(|bid| bid.gas > fee_to_beat) {
             refusals.clear();
-            for blobs in BTreeSet::from([0, blobs_max]) {
+            for &blobs in &forms {
                 let payload = Payload::withdrawal(blobs);
                 let signed = self.pool.sign(&payload, GAS_LIMIT, nonce, bid).await?;
                 let Submitted { hash, refusal } = self.pool.submit(signed, &payload).await?;

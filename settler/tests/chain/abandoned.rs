@@ -18,6 +18,12 @@ pub async fn are_replaced(stage: &Stage<'_>, abandoned: &[TxEnvelope]) {
     eventually("no abandoned batch waits", async || abandoned.iter().all(is_gone)).await;
 }
 
+/// A new settler has found an abandoned batch. A block takes its withdrawal, and whatever is before that.
+pub async fn pass_the_fork(stage: &Stage<'_>, settler: &Running) {
+    settler.says("sent a withdrawal").await;
+    stage.chain.mine().await;
+}
+
 /// In each round some batches wait, and one with another count of blobs takes their place.
 pub async fn is_withdrawn(rollup: &Rollup, node: Node) {
     let stage = Stage::new(rollup).await;
@@ -149,6 +155,7 @@ pub async fn behind_a_batch_that_is_lost_once_read(rollup: &Rollup) {
         stage.publish(states, 0);
     }
     let settler = stage.settler("");
+    pass_the_fork(&stage, &settler).await;
     settler.says("sent: settle batch 3").await;
     stage.lose(3);
     settler.says("its ledger has gone back").await;
@@ -167,6 +174,7 @@ pub async fn behind_a_long_backlog(rollup: &Rollup) {
     }));
     let rewound = stage.publish([0, 2], 0);
     let settler = stage.settler("");
+    pass_the_fork(&stage, &settler).await;
     let first = settler.says("sent: settle batch ").await;
     assert!(first.starts_with(&rewound.to_string()), "it sent batch {first}");
     stage.chain.mine_until(rewound).await;

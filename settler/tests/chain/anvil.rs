@@ -127,6 +127,17 @@ impl Anvil {
         logs.iter().map(|log| U256::from_be_bytes(log.topics()[1].0).to()).collect()
     }
 
+    /// How many withdrawals are in blocks. No other call is only a selector.
+    pub async fn withdrawals(&self) -> u64 {
+        let mut count = 0;
+        for number in 0..=self.head().await {
+            let block = self.ask("eth_getBlockByNumber", json!([U64::from(number), true])).await;
+            let inputs = block["transactions"].as_array().unwrap().iter().map(|it| it["input"].as_str().unwrap());
+            count += inputs.filter(|input| input.len() == "0x12345678".len()).count() as u64;
+        }
+        count
+    }
+
     /// How many transactions the operator has paid for, those that reverted too.
     pub async fn paid_for(&self) -> u64 {
         self.node.get_transaction_count(operator().address()).await.unwrap()

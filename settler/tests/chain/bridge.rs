@@ -59,7 +59,7 @@ pub async fn the_longest_list_gets_its_gas(rollup: &Rollup) {
     stage.chain.mine_until(1).await;
     reports(&settler, &[("failing", 0), ("included_batch", 1), ("oldest_request_time_seconds", 0)]).await;
     let block = stage.chain.ask("eth_getBlockByNumber", json!(["latest", true])).await;
-    assert_eq!(block["transactions"][0]["gas"], json!(U256::from(300_000 + 512 * 10_000)));
+    assert_eq!(block["transactions"][0]["gas"], json!(U256::from(300_000 + 10_000 + 511 * 18_000)));
     let owed = async |index| stage.chain.view(accountsCall { index }).await.owed;
     assert_eq!((owed(0).await, owed(1).await, stage.chain.paid_for().await), (FEES, 511 * 5, 1));
 }
@@ -70,12 +70,40 @@ pub async fn nothing_is_paid_for_a_changed_request_or_after_a_freeze(rollup: &Ro
     publish(&stage, &[[record + (U256::ONE << 48), key]]).await;
     let settler = stage.settler("");
     settler.says("does not serve the contract's request 0").await;
+    assert_eq!((stage.chain.pending().await, stage.chain.paid_for().await), (0, 0));
 
+    let stage = with_a_sign_up(rollup).await;
     stage.chain.ask("evm_increaseTime", json!([WEEK_SECONDS + 1])).await;
     stage.chain.mine().await;
     publish(&stage, &[sign_up()]).await;
-    settler.says("cannot settle batch 2: the contract is frozen").await;
+    let settler = stage.settler("");
+    settler.says("cannot settle batch 1: the contract is frozen").await;
     assert_eq!((stage.chain.pending().await, stage.chain.paid_for().await), (0, 0));
+}
+
+/// The second batch serves a sign-up that a reorg has changed, or else one that the contract has.
+pub async fn nothing_is_paid_for_a_changed_request_behind_a_sound_batch(rollup: &Rollup) {
+    for (key, waiting) in [(KEY + 1, 1), (KEY, 2)] {
+        let stage = with_a_sign_up(rollup).await;
+        publish(&stage, &[withdrawal(5)]).await;
+        publish_from(&stage, [101, 201].map(word), &[[sign_up()[0], U256::from(key)]]);
+        let settler = stage.settler("");
+        settler.says(&format!("sent: settle batch {waiting}")).await;
+        stage.turn().await;
+        assert_eq!(stage.gateway.record().sent.len(), waiting);
+    }
+}
+
+/// The node refuses a transaction that could cost more than an ether, as a full list would at half of the caps.
+pub async fn the_longest_list_stays_within_the_nodes_cap_on_fees(rollup: &Rollup) {
+    let stage = with_a_sign_up(rollup).await;
+    stage.gateway.record().caps_fees = true;
+    stage.chain.ask("anvil_setNextBlockBaseFeePerGas", json!([U256::from(60_000_000_000u64)])).await;
+    stage.chain.mine().await;
+    publish(&stage, &[withdrawal(5); 512]).await;
+    let settler = stage.settler("--fee-max 400 --blob-fee-max 400");
+    settler.says("sent: settle batch 1").await;
+    stage.chain.mine_until(1).await;
 }
 
 pub async fn an_abandoned_batch_is_withdrawn_after_a_restart(rollup: &Rollup) {
@@ -84,7 +112,7 @@ pub async fn an_abandoned_batch_is_withdrawn_after_a_restart(rollup: &Rollup) {
     publish(&stage, &[sign_up(), withdrawal(5)]).await;
     let mut settler = stage.settler("");
     let abandoned = stage.holds(1).await;
-    assert_eq!(abandoned[0].gas_limit(), 1_520_000);
+    assert_eq!(abandoned[0].gas_limit(), 1_528_000);
     settler.child.kill().await.unwrap();
 
     publish(&stage, &[sign_up()]).await;
@@ -120,19 +148,23 @@ fn record(kind: u128, amount: u128) -> U256 {
 
 /// Publishes a batch of one blob that starts from the empty tree, and returns the file of its bridge list.
 async fn publish(stage: &Stage<'_>, list: &[[U256; 2]]) -> PathBuf {
-    let (root, list) = (B256::from(stage.chain.view(rootCall {}).await), list.concat());
+    publish_from(stage, [stage.chain.view(rootCall {}).await.into(), word(0)], list)
+}
+
+fn publish_from(stage: &Stage<'_>, [root, hash]: [B256; 2], list: &[[U256; 2]]) -> PathBuf {
+    let list = list.concat();
     let batch_id = stage.queue().outcomes.len() as u64 + 1;
     let [new_root, new_hash] = [100 + batch_id, 200 + batch_id].map(word);
     let blob = word(batch_id).repeat(4096);
     let commitment = c_kzg::ethereum_kzg_settings(0).blob_to_kzg_commitment(&c_kzg::Blob::from_bytes(&blob).unwrap());
     let hashes = vec![kzg_to_versioned_hash(&commitment.unwrap()[..])];
-    let hashed = keccak256((word(0), new_hash, new_root, hashes, &list[..]).abi_encode_params());
+    let hashed = keccak256((hash, new_hash, new_root, hashes, &list[..]).abi_encode_params());
     let point = B256::from(U256::from_be_bytes(hashed.0) % BLS_MODULUS);
 
     let file = |extension| stage.folder.path().join(format!("{point}.{extension}"));
     fs::write(file("blobs"), blob).unwrap();
     fs::write(file("bridge"), list.abi_encode_packed()).unwrap();
-    let inputs = [root, word(0), new_root, new_hash, point, word(0), word(512), word(0), word(FEES), word(0)];
+    let inputs = [root, hash, new_root, new_hash, point, word(0), word(512), word(0), word(FEES), word(0)];
     let outcome: Value =
         json!({ "batch_id": batch_id, "state": "published", "public_inputs": inputs, "proof": "0x", "key": word(0) });
     stage.queue().outcomes.push(outcome);

@@ -20,7 +20,7 @@ impl Cluster {
         let folder = tempfile::tempdir().unwrap();
         let mut up = Running::start(&mut tutti(folder.path(), &format!("up --dir . --workers 2 --threads 1 {flags}")));
         let file = folder.path().join("cluster.json");
-        eventually("the cluster is up", async || file.exists() || up.has_ended()).await;
+        eventually("the cluster is up", async || file.try_exists().unwrap() || up.has_ended()).await;
         let description: Value = serde_json::from_slice(&std::fs::read(file).unwrap()).unwrap();
         Cluster { _launcher: up, folder, url: description["urls"][0].as_str().unwrap().into() }
     }

@@ -20,9 +20,12 @@ fn with_signer(url: &str) -> String {
 
 /// For each transaction, the settler dies after its first request, then after its second, and so on, each time before it
 /// gets the answer. The last two lives have both sent the transaction.
+///
+/// At the fork, each new life must suspect that the last has sent batch 5, and begins with a withdrawal. So the life that
+/// gets past the fork is a whole one.
 pub async fn killed_at_every_step(rollup: &Rollup) {
     let chain = rollup.chain().await;
-    while chain.settled().await.last() != TO_SETTLE.last() {
+    while chain.settled().await != TO_SETTLE[..3] {
         let paid_for = chain.paid_for().await;
         assert!(paid_for < TRANSACTIONS);
         let (mut requests, mut sends) = (0, 0);
@@ -41,7 +44,11 @@ pub async fn killed_at_every_step(rollup: &Rollup) {
         assert!(chain.paid_for().await > paid_for);
         println!("transaction {paid_for} took {requests} lives");
     }
-    rollup.check(&chain).await;
+    let earlier = chain.withdrawals().await;
+    assert!(earlier <= 1);
+    let _settler = settler(&rollup.cluster, &chain, &chain.url, WITH_KEY);
+    chain.mine_until(6).await;
+    rollup.check_with_withdrawals(&chain, earlier + 1).await;
 }
 
 /// Their caps differ, so their transactions do too. The first block waits until both have offered one.
@@ -61,7 +68,8 @@ pub async fn two_at_once(rollup: &Rollup) {
     for settler in &settlers {
         reports(settler, &[("included_batch", 6), ("failing", 0)]).await;
     }
-    rollup.check(&chain).await;
+    // Each makes sure of one withdrawal at the fork, which may be the other's.
+    rollup.check_with_withdrawals(&chain, chain.withdrawals().await.clamp(1, 2)).await;
 }
 
 pub async fn reorgs(rollup: &Rollup) {
@@ -173,7 +181,7 @@ pub async fn troubles(rollup: &Rollup) {
     assert_eq!(settler.exit_code().await, Some(0));
     assert!(!settler.log().contains(SECRET));
     assert_eq!(node.record().sent[0].nonce(), 0);
-    rollup.check_with_withdrawals(&chain, 1).await;
+    rollup.check(&chain).await;
 }
 
 pub async fn wrong_settings(rollup: &Rollup) {
@@ -187,13 +195,17 @@ pub async fn wrong_settings(rollup: &Rollup) {
         (&chain.url, "stranger.key", "but the contract's operator is"),
         (&chain.url, OPERATOR_KEY, "No such file"),
         (SECRET, "operator.key", "the URL is malformed"),
-        (&broken, "operator.key", "a request to the Ethereum node failed"),
     ] {
         let mut settler = settler(&rollup.cluster, &chain, rpc, &format!("--key-file {key}"));
         assert_eq!(settler.exit_code().await, Some(1));
         let log = settler.log();
         assert!(log.contains(words) && !log.contains(OPERATOR_KEY) && !log.contains(SECRET), "{words}");
     }
+
+    let waiting = settler(&rollup.cluster, &chain, &broken, WITH_KEY);
+    waiting.says("a request to the Ethereum node failed").await;
+    assert!(!waiting.log().contains(SECRET));
+    drop(waiting);
 
     // A transaction that would revert is never sent.
     let starved = settler(&rollup.cluster, &chain, &chain.url, &format!("{WITH_KEY} --gas-limit 300000"));

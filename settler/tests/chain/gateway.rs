@@ -56,6 +56,12 @@ pub struct Record {
     pub hides_pool: bool,
     /// Refuses a transaction whose tip is lower.
     pub tip_min: u128,
+    /// Refuses a transaction whose gas could cost more than an ether.
+    pub caps_fees: bool,
+    /// Gives this as its latest block.
+    pub lags_at: Option<Value>,
+    /// The answer to each call that names a block by its number.
+    pub old_state: Option<Result<Value, String>>,
     /// Signs with another nonce than it is given.
     pub tampers: bool,
 }
@@ -84,7 +90,13 @@ impl Gateway {
         let mut record = self.record();
         let block = |name: &str| serde_json::from_value::<U64>(params[0][name].clone()).unwrap().to::<u64>();
         let is_too_long = |blocks_max| block("toBlock") - block("fromBlock") >= blocks_max;
+        let cost_max = |sent: TxEnvelope| sent.max_fee_per_gas() * u128::from(sent.gas_limit());
         match method {
+            "eth_sendRawTransaction" if record.caps_fees && cost_max(decode(&params[0])) > 10u128.pow(18) => {
+                Some(Err("tx fee exceeds the configured cap".into()))
+            }
+            "eth_getBlockByNumber" if record.lags_at.is_some() => record.lags_at.clone().map(Ok),
+            "eth_call" if params[1].is_string() && record.old_state.is_some() => record.old_state.clone(),
             _ if record.complains => Some(Err(format!("the key {SECRET} is over its quota"))),
             "eth_getTransactionBySenderAndNonce" | "txpool_contentFrom" if record.hides_pool => {
                 Some(Err("no such method".into()))

@@ -9,6 +9,7 @@ mod faults;
 mod gateway;
 mod largest;
 mod nodes;
+mod readings;
 mod rollup;
 mod stalls;
 mod stand_in;
@@ -41,6 +42,12 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, bridge::the_longest_list_gets_its_gas);
         start(scope, rollup, bridge::nothing_is_paid_for_a_changed_request_or_after_a_freeze);
         start(scope, rollup, bridge::an_abandoned_batch_is_withdrawn_after_a_restart);
+        start(scope, rollup, bridge::nothing_is_paid_for_a_changed_request_behind_a_sound_batch);
+        start(scope, rollup, bridge::the_longest_list_stays_within_the_nodes_cap_on_fees);
+        start(scope, rollup, readings::a_node_that_is_down_at_the_start_and_then_behind);
+        start(scope, rollup, readings::a_node_with_no_old_states);
+        start(scope, rollup, readings::a_lost_id_behind_a_waiting_batch);
+        start(scope, rollup, readings::a_peer_keeps_a_transaction_that_the_node_has_dropped);
         for node in NODES {
             start(scope, rollup, async move |rollup| abandoned::is_withdrawn(rollup, node).await);
         }

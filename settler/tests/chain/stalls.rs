@@ -7,6 +7,7 @@ use alloy_primitives::U256;
 use serde_json::json;
 use tokio::process::Command;
 
+use crate::abandoned::pass_the_fork;
 use crate::nodes::Node;
 use crate::rollup::*;
 use crate::stand_in::{Stage, word};
@@ -229,6 +230,7 @@ pub async fn a_lost_batch_that_cannot_be_read_again(rollup: &Rollup) {
     stage.lose(1);
     stage.publish([0, 1], 0);
     let settler = stage.settler("");
+    pass_the_fork(&stage, &settler).await;
     settler.says("sent: settle batch 2").await;
     stage.queue().readable_from = 1;
     stage.publish([1, 2], 0);

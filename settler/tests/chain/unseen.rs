@@ -5,28 +5,38 @@ use alloy_primitives::U256;
 use axum::http::StatusCode;
 use serde_json::{Value, json};
 
-use crate::abandoned::are_replaced;
+use crate::abandoned::{are_replaced, pass_the_fork};
 use crate::gateway::Gateway;
 use crate::nodes::Node;
 use crate::rollup::*;
 use crate::stand_in::{Stage, published};
 use crate::support::{Running, eventually};
 
-/// The queue is rewound once before the first settler is cut off, and once after.
-pub async fn cut_off_beside_another_settler(rollup: &Rollup) {
-    let stage = Stage::new(rollup).await;
+/// Batch 2 has replaced batch 1. The settler has used up the nonce 0, and its transaction for batch 2 waits.
+async fn settler_past_a_fork(stage: &Stage<'_>) -> Running {
     stage.crowd(Node::Reth);
     stage.publish([0, 1], 0);
     stage.publish([0, 2], 0);
-    let cut_off = stage.settler("");
-    stage.holds(1).await;
+    let settler = stage.settler("");
+    settler.says("sent a withdrawal").await;
+    stage.mine_held().await;
+    settler.says("sent: settle batch 2").await;
+    settler
+}
+
+/// The queue is rewound once before the first settler is cut off, and once after.
+pub async fn cut_off_beside_another_settler(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    let cut_off = settler_past_a_fork(&stage).await;
     stage.queue().token = Some("other");
     cut_off.says("cannot read the queue").await;
     stage.publish([0, 3], 0);
-    stage.crowd(Node::Reth);
+    stage.gateway.record().pool.as_mut().unwrap().held.clear();
     let token = stage.folder.path().join("token");
     std::fs::write(&token, "other").unwrap();
     let sound = stage.settler(&format!("--token-file {}", token.display()));
+    sound.says("sent a withdrawal").await;
+    stage.mine_held().await;
     sound.says("sent: settle batch 3").await;
     drop(sound);
     stage.turn().await;
@@ -140,8 +150,8 @@ pub async fn held_back_though_the_node_has_dropped_it(rollup: &Rollup) {
 /// An earlier settler may have signed any batch. Each row has the batches' states, and the id of the one that lacks its blobs.
 pub async fn unused_nonces_are_used_up_only_if_a_batch_could_take_them(rollup: &Rollup) {
     let rows: [(&[[u64; 2]], u64, &str, usize); 5] = [
-        (&[[0, 1], [0, 2]], 2, "cannot settle batch 2", 1),
-        (&[[0, 1], [0, 2], [2, 3], [2, 4]], 2, "cannot settle batch 2", 1),
+        (&[[0, 1], [0, 2]], 2, "sent a withdrawal", 1),
+        (&[[0, 1], [0, 2], [2, 3], [2, 4]], 2, "sent a withdrawal", 1),
         (&[[7, 1], [7, 2]], 2, "no proofs lead", 0),
         (&[[0, 1], [1, 2], [1, 3]], 1, "cannot settle batch 1", 1),
         (&[[0, 1], [1, 2], [2, 3]], 1, "cannot settle batch 1", 0),
@@ -167,8 +177,9 @@ pub async fn abandoned_while_its_replacement_cannot_be_sent(rollup: &Rollup) {
         stage.publish([0, 1], 0);
         stage.publish([0, 2], 0);
         let settler = stage.settler(flags);
-        settler.says("cannot settle batch 2").await;
         assert!(settler.says("sent a withdrawal").await.contains("nonce=0"), "{flags}");
+        stage.chain.mine().await;
+        settler.says("cannot settle batch 2").await;
     }
 }
 
@@ -218,10 +229,12 @@ pub async fn abandoned_behind_the_only_batch_that_the_node_has_kept(rollup: &Rol
     settler.says("another transaction has the nonce").await;
     stage.turn().await;
     mine_with(&stage, kept).await;
+    stage.holds(1).await;
+    stage.mine_held().await;
     assert_eq!(stage.chain.settled().await, [1, 3]);
 }
 
-/// Another settler settles batch 1, at which the first was stuck. Batch 3 can then take the next nonce.
+/// Another settler settles batch 1, at which the first was stuck. Batch 3 can then follow the one withdrawal for its fork.
 pub async fn nothing_is_withdrawn_for_a_step_that_is_stuck_no_more(rollup: &Rollup) {
     let (mut stage, elsewhere) = (Stage::new(rollup).await, tempfile::tempdir().unwrap());
     stage.queue().outcomes.push(published(elsewhere.path(), 1, [0, 1], 1));
@@ -241,7 +254,7 @@ pub async fn nothing_is_withdrawn_for_a_step_that_is_stuck_no_more(rollup: &Roll
     stage.chain.mine().await;
     its_node.record().error_page = None;
     stage.chain.mine_until(3).await;
-    assert_eq!((stage.chain.settled().await, stage.chain.paid_for().await), (vec![1, 3], 2));
+    assert_eq!((stage.chain.settled().await, stage.chain.paid_for().await), (vec![1, 3], 3));
 }
 
 /// The held batch lies beyond the steps in flight at first, as it seems to while the node is catching up.
@@ -290,7 +303,10 @@ pub async fn a_hold_pays_once_though_a_sound_batch_is_stuck(rollup: &Rollup) {
     stage.publish([1, 2], 0);
     let settler = stage.settler("--hold-after 1");
     settler.says("nonce=0").await;
-    stage.chain.mine().await;
+    // No block has room for all their blobs.
+    while stage.chain.pending().await > 0 {
+        stage.chain.mine().await;
+    }
     settler.says("cannot settle batch 1").await;
     stage.publish([2, 3], 0);
     stage.turn().await;
@@ -373,6 +389,7 @@ pub async fn behind_a_batch_that_waits_again(rollup: &Rollup) {
         stage.publish(states, 0);
     }
     let settler = stage.settler("");
+    pass_the_fork(&stage, &settler).await;
     settler.says("sent: settle batch 3").await;
     stage.queue().outcomes.pop();
     settler.says("its ledger has gone back").await;
@@ -405,22 +422,18 @@ pub async fn held_back_after_a_restore(rollup: &Rollup) {
 /// The queue has an abandoned batch, and the other settler raises the fees of a sound one.
 pub async fn outbid_by_another_settler(rollup: &Rollup) {
     let stage = Stage::new(rollup).await;
-    stage.crowd(Node::Reth);
-    stage.publish([0, 1], 0);
-    stage.publish([0, 2], 0);
-    let settler = stage.settler("");
-    stage.holds(1).await;
+    let settler = settler_past_a_fork(&stage).await;
     stage.gateway.record().pool.as_mut().unwrap().node = Node::Besu;
     stage.turn().await;
     {
         let mut record = stage.gateway.record();
-        let (held, _) = record.pool.as_mut().unwrap().held.get_mut(&0).unwrap();
+        let (held, _) = record.pool.as_mut().unwrap().held.get_mut(&1).unwrap();
         let (mut raised, signature, _) = held.as_eip1559().unwrap().clone().into_parts();
         raised.max_fee_per_gas += 1;
         *held = raised.into_signed(signature).into();
     }
     stage.turn().await;
-    assert!(!settler.log().contains("sent a withdrawal"));
+    assert_eq!(settler.log().matches("sent a withdrawal").count(), 1);
 }
 
 /// The queue is rewound while the settler is down, and prunes the abandoned batch.

@@ -61,7 +61,7 @@ pub struct Reverted {
 
 #[derive(Clone)]
 pub struct Chain {
-    fork: SpecId,
+    pub fork: SpecId,
     state: InMemoryDB,
     /// Who sends the next transaction.
     pub sender: Address,

@@ -1,6 +1,8 @@
-//! What each function costs, as a whole transaction at Osaka's prices. `--nocapture` prints the figures.
+//! What each function costs, as a whole transaction at Osaka's prices, and a settlement at Glamsterdam's too.
+//! `--nocapture` prints the figures.
 
 use revm::context::TxEnv;
+use revm::primitives::hardfork::SpecId;
 use revm::primitives::{TxKind, U256};
 use tutti_payments::{BLOBS_MAX, BRIDGE_RECORDS_MAX, Kind, Operation, RECORDS_PER_BLOB};
 
@@ -8,9 +10,12 @@ use crate::abi::*;
 use crate::ideal::Batch;
 use crate::world::*;
 
+#[path = "../../../../settler/src/gas.rs"]
+mod settlers;
+
 /// What a real verifier adds, with its proof's calldata.
 pub const VERIFIER_MAX: u64 = 600_000;
-/// The settler adds this to its gas limit for each pair of the bridge list.
+/// What a sign-up or a deposit may add with Osaka's prices, and so may a withdrawal or an exit.
 const PAIR_MAX: u64 = 10_000;
 
 #[track_caller]
@@ -46,10 +51,35 @@ fn each_function_stays_within_its_gas() {
     sent("refund", world.send(BOB, refundCall { number: 5 }), 45_000);
 }
 
-/// Six full blobs, and as many pairs as the packer allows, each for another account.
 #[test]
 fn the_worst_settlement_fits_in_half_a_transaction() {
+    let (base, lists) = worst_settlements(SpecId::OSAKA);
+    record("settle, with six blobs", base, 500_000);
+    for (kind, gas) in lists {
+        record(&format!("each {kind:?} in a settlement"), (gas - base) / u64::from(BRIDGE_RECORDS_MAX), PAIR_MAX);
+        record(&format!("a full list of {kind:?}, with the ideal verifier"), gas, (1 << 23) - VERIFIER_MAX);
+    }
+}
+
+/// A call can pass on only 63 parts in 64 of its gas.
+#[test]
+fn the_settlers_gas_limit_covers_the_worst_settlements_before_and_after_glamsterdam() {
+    for fork in [SpecId::OSAKA, SpecId::AMSTERDAM] {
+        let ((base, lists), pairs) = (worst_settlements(fork), BRIDGE_RECORDS_MAX as usize);
+        record(&format!("{fork:?}: six blobs"), base, settlers::BASE_DEFAULT * 63 / 64 - VERIFIER_MAX);
+        for (kind, gas) in lists {
+            let payouts = if matches!(kind, Kind::Withdrawal | Kind::Exit) { pairs } else { 0 };
+            record(&format!("{fork:?}: a full list of {kind:?}"), gas - base, settlers::limit(0, pairs, payouts));
+            assert!(settlers::limit(settlers::BASE_DEFAULT, pairs, payouts) < settlers::LIMIT_MAX);
+        }
+    }
+    assert_eq!(settlers::limit(u64::MAX, 1, 1), 1 << 24);
+}
+
+/// The gas for six full blobs, and for those with as many pairs of each kind as the packer allows, each for another account.
+fn worst_settlements(fork: SpecId) -> (u64, [(Kind, u64); 4]) {
     let (mut world, amount) = (World::with_two_users(), 0x0101_0101_0101);
+    world.chain.fork = fork;
     let accounts = 3..3 + BRIDGE_RECORDS_MAX;
     let settle = |world: &mut World, mut operations: Vec<Operation>| {
         operations.iter_mut().for_each(|operation| operation.amount = amount);
@@ -66,10 +96,7 @@ fn the_worst_settlement_fits_in_half_a_transaction() {
         world.settle(&batch).unwrap().gas
     };
     let base = settle(&mut world, Vec::new());
-    record("settle, with six blobs", base, 500_000);
-
-    let mut worst = 0;
-    for kind in [Kind::SignUp, Kind::Deposit, Kind::Withdrawal, Kind::Exit] {
+    let lists = [Kind::SignUp, Kind::Deposit, Kind::Withdrawal, Kind::Exit].map(|kind| {
         let mut operations = Vec::new();
         for index in accounts.clone() {
             match kind {
@@ -84,9 +111,7 @@ fn the_worst_settlement_fits_in_half_a_transaction() {
             }
         }
         operations.extend(world.waiting().unwrap());
-        let gas = settle(&mut world, operations);
-        record(&format!("each {kind:?} in a settlement"), (gas - base) / u64::from(BRIDGE_RECORDS_MAX), PAIR_MAX);
-        worst = worst.max(gas);
-    }
-    record("the worst settlement, with the ideal verifier", worst, (1 << 23) - VERIFIER_MAX);
+        (kind, settle(&mut world, operations))
+    });
+    (base, lists)
 }
