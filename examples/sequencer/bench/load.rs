@@ -84,7 +84,9 @@ async fn measure(folder: &Path, rate: f64, cores: &str) -> Result<()> {
         let mut closes = Vec::new();
         while world.lock().unwrap().batches.len() < BLOCKS {
             ensure!(start.elapsed().as_secs() < 600, "the blocks were not sealed");
-            closes.extend(rollup.join(format!("blocks/{}.json", closes.len() + 1)).exists().then(Instant::now));
+            closes.extend(
+                rollup.join(format!("blocks/{}.json", closes.len() + 1)).try_exists().unwrap().then(Instant::now),
+            );
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
         let (mut waits, mut posts) = (Vec::new(), 0);

@@ -11,10 +11,11 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use tracing::{info, warn};
 use tutti_client::{BatchWriter, Client, Error, Rewind, Submitted};
-use tutti_payments::{Blobs, Packable, Packing, Sealed, Snapshot, State, UndoLog, read_operations};
+use tutti_payments::{Blobs, Packable, Packing, Sealed, Snapshot, State, UndoLog};
 
+use crate::block_file;
 use crate::cluster::Cluster;
-use crate::folder::{Folder, OpenBlock};
+use crate::folder::{Folder, OpenBlock, exists};
 
 const POLL_PERIOD: Duration = Duration::from_millis(5);
 /// Payments are packed together for so long, since many at once cost less each. The block's close cuts that short.
@@ -76,7 +77,8 @@ impl<R: Packable> Filling<R> {
             let Some(blobs) = &blobs else { return self.folder.delete_blobs(self.block) };
             Ok(blobs.save(&path).and_then(|()| blobs.save_openings(&path))?)
         };
-        let (saved, saved_blobs) = rayon::join(|| state.save(&self.folder.state(), &before), save_blobs);
+        let held = self.folder.hold_state()?;
+        let (saved, saved_blobs) = rayon::join(|| state.save(held.path(), &before), save_blobs);
         saved_blobs.and(saved.map_err(Into::into))?;
         info!(block = self.block, batch_id, attempts, "saved");
         Ok(Saved { batch_id, state, point: blobs.as_ref().map(Blobs::point) })
@@ -103,7 +105,7 @@ impl<R: Packable> Filling<R> {
                 upload.await??;
                 bail!("the cluster answered before the seal; check that --url is a Tutti coordinator's");
             }
-            let _ = tokio::time::timeout_at(gathered, self.closed()).await;
+            tokio::time::timeout_at(gathered, self.closed()).await.unwrap_or(Ok(()))?;
         }
         let blobs = self.seal(packer.seal(), before, state, writer)?;
         Ok(Some(Sent { upload, blobs }))
@@ -111,8 +113,8 @@ impl<R: Packable> Filling<R> {
 
     /// Packs the whole block at once.
     async fn pack_closed(&self, before: &Snapshot, state: &mut State<R>) -> Result<Sent> {
-        self.closed().await;
-        let payments = read_operations::<R>(&self.folder.block(self.block))?;
+        self.closed().await?;
+        let payments = block_file::read::<R>(&self.folder.block(self.block))?.operations;
         let mut packer = state.packer(self.packing);
         packer.extend(&payments)?;
         let (writer, upload) = self.open_batch();
@@ -120,10 +122,11 @@ impl<R: Packable> Filling<R> {
         Ok(Sent { upload, blobs })
     }
 
-    async fn closed(&self) {
-        while !self.folder.block(self.block).exists() {
+    async fn closed(&self) -> Result<()> {
+        while !exists(self.folder.block(self.block))? {
             tokio::time::sleep(POLL_PERIOD).await;
         }
+        Ok(())
     }
 
     /// Ends the batch's body, once its blobs and its end are saved.
@@ -134,6 +137,7 @@ impl<R: Packable> Filling<R> {
         after: &State<R>,
         mut writer: BatchWriter,
     ) -> Result<Option<Blobs>> {
+        let _held = self.folder.hold_state()?;
         let (keep, list) = (
             // After a reorg, another block takes this number.
             || sealed.blobs.as_ref().map(|blobs| blobs.keep(&self.folder.state())).transpose(),

@@ -9,9 +9,11 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tracing::warn;
-use tutti_payments::{CheckpointWords, Packable, State, Target, parse_operations, rewind_file};
+use tutti_files::found;
+use tutti_payments::{CheckpointWords, Packable, State, StateFile, Target};
 
 use crate::sealed::SealedBatches;
+use crate::{block_file, checksum};
 
 const BLOCK_POLL_PERIOD: Duration = Duration::from_millis(100);
 
@@ -36,7 +38,7 @@ impl OpenBlock {
     /// has left this file behind.
     pub fn read<R: Packable>(&mut self) -> Result<Option<Part<R::Operation>>> {
         // This goes first, so that nothing can be added between the read and the answer.
-        let is_closed = self.closed_path.exists();
+        let is_closed = exists(&self.closed_path)?;
         self.file.read_to_end(&mut self.bytes)?;
         if is_closed && fs::read(&self.closed_path)? != self.bytes {
             return Ok(None);
@@ -45,7 +47,7 @@ impl OpenBlock {
         let lines_end = unparsed.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
         let end = if is_closed { unparsed.len() } else { lines_end };
         self.parsed += end;
-        Ok(Some((parse_operations::<R>(&unparsed[..end])?, is_closed)))
+        Ok(Some((block_file::parse::<R>(&unparsed[..end])?.operations, is_closed)))
     }
 }
 
@@ -91,6 +93,30 @@ impl Folder {
         self.0.join("returned.json")
     }
 
+    /// Returned operations that were dropped since one of their accounts had changed hands.
+    pub fn barred(&self) -> PathBuf {
+        self.0.join("barred.json")
+    }
+
+    /// Where the blocks in `abandoned/` start and end.
+    pub fn taken_apart(&self) -> PathBuf {
+        self.0.join("taken-apart.json")
+    }
+
+    /// What has been seen of the chain.
+    pub fn chain(&self) -> PathBuf {
+        self.0.join("chain.json")
+    }
+
+    pub fn abandoned(&self) -> PathBuf {
+        self.0.join("abandoned")
+    }
+
+    /// Waits until no other command, such as a check or a backup, has the state, and keeps them out until this is dropped.
+    pub fn hold_state(&self) -> Result<StateFile> {
+        Ok(StateFile::lock(&self.state())?)
+    }
+
     pub fn sealed(&self) -> SealedBatches {
         SealedBatches(self.0.join("sealed.json"))
     }
@@ -104,7 +130,7 @@ impl Folder {
 
     /// Waits until a block has been started. `None` if it is already closed.
     pub async fn wait_for_block(&self, block: u64) -> Result<Option<OpenBlock>> {
-        while !self.block(block).exists() {
+        while !exists(self.block(block))? {
             match File::open(self.open_block(block)) {
                 Ok(file) => {
                     return Ok(Some(OpenBlock { file, closed_path: self.block(block), bytes: Vec::new(), parsed: 0 }));
@@ -118,14 +144,15 @@ impl Folder {
 
     /// The undo log takes the state's file to a checkpoint, from ahead of it or from behind.
     pub fn state_at<R: Packable>(&self, checkpoint: CheckpointWords) -> Result<State<R>> {
-        rewind_file(&self.state(), Target::Checkpoint(checkpoint))?;
+        let held = self.hold_state()?;
+        held.rewind(Target::Checkpoint(checkpoint))?;
         Ok(State::load(&self.state())?)
     }
 
     /// Deletes the blobs and the openings of an earlier batch of this block, if there are any.
     pub fn delete_blobs(&self, block: u64) -> Result<()> {
         for path in [self.blobs(block).with_added_extension("json"), self.blobs(block)] {
-            if path.try_exists()? {
+            if exists(&path)? {
                 fs::remove_file(path)?;
                 File::open(self.0.join("blobs"))?.sync_all()?;
             }
@@ -141,8 +168,11 @@ impl Folder {
     ///
     /// The last goes first, so that a crash leaves no gap to hide the rest from the next call.
     pub fn abandon_receipts_after(&self, block: u64) -> Result<()> {
-        let blocks: Vec<_> = (block + 1..).take_while(|&block| self.receipt(block).exists()).collect();
-        for &block in blocks.iter().rev() {
+        let mut last = block;
+        while exists(self.receipt(last + 1))? {
+            last += 1;
+        }
+        for block in (block + 1..=last).rev() {
             let name = self.abandon(&self.receipt(block), &block.to_string())?;
             warn!(block, "its receipt is now {}", name.display());
         }
@@ -151,10 +181,12 @@ impl Folder {
 
     /// Moves a file to `abandoned/`, for good.
     pub fn abandon(&self, path: &Path, stem: &str) -> Result<PathBuf> {
-        let abandoned = self.0.join("abandoned");
-        tutti_files::create_folder(&abandoned)?;
-        let mut names = (1..u64::MAX).map(|copy| abandoned.join(format!("{stem}.{copy}.json")));
-        let name = names.find(|name| !name.exists()).expect("some name is free");
+        tutti_files::create_folder(&self.abandoned())?;
+        let (name_of, mut copy) = (|copy: u64| self.abandoned().join(format!("{stem}.{copy}.json")), 1);
+        while exists(name_of(copy))? {
+            copy += 1;
+        }
+        let name = name_of(copy);
         tutti_files::rename(path, &name)?;
         tutti_files::sync_folder(tutti_files::folder_of(path))?;
         Ok(name)
@@ -170,13 +202,34 @@ impl Folder {
     }
 }
 
+/// Only "not found" means no. The folder is polled all day, so one failed look is not yet a reason to stop.
+pub fn exists(path: impl AsRef<Path>) -> Result<bool> {
+    Ok(tutti_files::exists(&path).or_else(|_| tutti_files::exists(&path))?)
+}
+
 pub fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let read = || anyhow::Ok(serde_json::from_slice(&fs::read(path)?)?);
     read().with_context(|| format!("cannot read {}", path.display()))
 }
 
+/// What [`write_checked`] wrote, or `None` if there is no such file.
+pub fn read_checked<T: DeserializeOwned>(path: &Path) -> Result<Option<T>> {
+    let bytes = found(fs::read(path)).with_context(|| format!("cannot read {}", path.display()))?;
+    let parse = |bytes: Vec<u8>| anyhow::Ok(serde_json::from_slice(&checksum::remove(&bytes)?.0)?);
+    bytes.map(parse).transpose().with_context(|| format!("{} is damaged", path.display()))
+}
+
 /// After a crash or a loss of power, the file has its old contents or the new, whole.
 pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
-    let write = || tutti_files::replace(path, &serde_json::to_vec(value)?, tutti_files::Access::Usual);
-    write().with_context(|| format!("cannot write {}", path.display()))
+    write(path, serde_json::to_string(value)?)
+}
+
+/// The same with a checksum, for an object or a list of objects that only the sequencer reads.
+pub fn write_checked(path: &Path, value: &impl Serialize) -> Result<()> {
+    write(path, checksum::add(serde_json::to_string(value)?))
+}
+
+fn write(path: &Path, text: String) -> Result<()> {
+    let written = tutti_files::replace(path, text.as_bytes(), tutti_files::Access::Usual);
+    written.with_context(|| format!("cannot write {}", path.display()))
 }

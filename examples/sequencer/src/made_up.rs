@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use serde_json::{Value, json};
 use tutti_payments::{Account, CHAIN_ID_DEFAULT, Packing, Payment, PaymentField, State, read_payments};
 
-use crate::folder::{Folder, write_json};
+use crate::folder::{Folder, exists, write_json};
 
 const ACCOUNTS: u32 = 100;
 
@@ -21,14 +21,14 @@ pub fn add_blocks<F: PaymentField>(
     fill_time: Duration,
 ) -> Result<()> {
     let mut state = State::<F>::for_tests(ACCOUNTS, CHAIN_ID_DEFAULT);
-    if folder.genesis().exists() {
+    if exists(folder.genesis())? {
         ensure!(State::load_genesis(&folder.genesis())? == state, "this folder's accounts are not made up");
     } else {
         let accounts = Vec::from_iter(state.accounts().iter().map(account_json));
         write_json(&folder.genesis(), &json!({ "curve": F::NAME, "accounts": accounts }))?;
     }
     let mut first = 1;
-    while folder.block(first).exists() {
+    while exists(folder.block(first))? {
         state.pack(&read_payments(&folder.block(first))?, Packing::default())?;
         first += 1;
     }

@@ -3,6 +3,8 @@
 //!
 //! README.md says how to run it, and `sequencer.rs` how it survives crashes, failed batches and reorgs.
 
+mod block_file;
+mod checksum;
 mod cluster;
 mod filling;
 mod folder;

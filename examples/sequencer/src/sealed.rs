@@ -13,7 +13,7 @@ use tutti_client::{Client, Error, Rewind};
 use tutti_payments::{Packable, Packing, State};
 
 use crate::cluster::Cluster;
-use crate::folder::{read_json, write_json};
+use crate::folder::{read_checked, write_checked};
 
 /// How long `rewind` waits for the answer to each request.
 const REWIND_PATIENCE: Duration = Duration::from_secs(15);
@@ -102,13 +102,13 @@ impl SealedBatches {
     }
 
     fn read(&self) -> Result<Vec<Sealed>> {
-        if self.0.try_exists()? { read_json(&self.0) } else { Ok(Vec::new()) }
+        Ok(read_checked(&self.0)?.unwrap_or_default())
     }
 
     fn change(&self, change: impl FnOnce(&mut Vec<Sealed>)) -> Result<()> {
         let mut list = self.read()?;
         change(&mut list);
-        write_json(&self.0, &list)
+        write_checked(&self.0, &list)
     }
 }
 

@@ -24,7 +24,7 @@ use tutti_payments::{CheckpointWords, Packable, Packing, State, UndoLog};
 
 use crate::cluster::Cluster;
 use crate::filling::{Filling, Saved, Seals};
-use crate::folder::{Folder, read_json, write_json};
+use crate::folder::{Folder, exists, read_checked, read_json, write_checked, write_json};
 use crate::receipt::{PinnedKeys, Receipt};
 
 /// How many batches may wait for their proofs. Keep it below the coordinators' `--backlog-max`.
@@ -61,6 +61,22 @@ struct Progress {
     taking_over: Option<String>,
 }
 
+impl Progress {
+    /// An earlier version wrote no checksum. With a wrong `proven`, a block would be skipped, or packed twice.
+    fn fits_receipts(&self, folder: &Folder) -> Result<bool> {
+        let receipt = |block| match exists(folder.receipt(block))? {
+            true => Receipt::of(&read_json(&folder.receipt(block))?).map(Some),
+            false => Ok(None),
+        };
+        Ok(match (receipt(self.proven)?, self.proven) {
+            (Some(last), _) => last.end == self.checkpoint,
+            (None, 0) => receipt(1)?.is_none_or(|first| first.start == self.checkpoint),
+            // Somebody may have taken all the receipts away.
+            (None, _) => self.last_batch_id > 0 && !folder.has_receipts()?,
+        })
+    }
+}
+
 /// How the block after [`Progress::proven`] is sent. The blocks after it take the ids that follow.
 ///
 /// ```text
@@ -92,21 +108,22 @@ impl<R: Packable> Sequencer<R> {
     /// Takes up the work in `folder` at its last proof, or else at the state that `genesis` gives.
     pub fn open(folder: Folder, genesis: impl FnOnce(&Folder) -> Result<State<R>>) -> Result<Self> {
         let lock = folder.lock()?;
-        if !folder.progress().exists() {
+        if !exists(folder.progress())? {
             let genesis = genesis(&folder)?;
             let checkpoint = genesis.checkpoint_words();
             let has_moved =
-                folder.state().exists() && State::<R>::load(&folder.state())?.checkpoint_words() != checkpoint;
+                exists(folder.state())? && State::<R>::load(&folder.state())?.checkpoint_words() != checkpoint;
             ensure!(
                 !has_moved && !folder.has_receipts()?,
                 "progress.json is missing, but this folder has been used; put that file back, or start in a new folder"
             );
-            genesis.save(&folder.state(), &genesis.snapshot())?;
+            genesis.save(folder.hold_state()?.path(), &genesis.snapshot())?;
             let next = Next::Undecided { chain_end: checkpoint, abandoned_id: None };
             let progress = Progress { proven: 0, checkpoint, last_batch_id: 0, next, taking_over: None };
-            write_json(&folder.progress(), &progress)?;
+            write_checked(&folder.progress(), &progress)?;
         }
-        let progress: Progress = read_json(&folder.progress())?;
+        let progress: Progress = read_checked(&folder.progress())?.context("progress.json is missing")?;
+        ensure!(progress.fits_receipts(&folder)?, "progress.json does not fit receipts/, so one of them is damaged");
         let state = Some(folder.state_at(progress.checkpoint)?);
         folder.abandon_receipts_after(progress.proven)?;
         Ok(Sequencer { folder, progress, state, in_flight: VecDeque::new(), seals: None, _lock: lock })
@@ -279,7 +296,7 @@ impl<R: Packable> Sequencer<R> {
 
     fn save_next(&mut self, next: Next) -> Result<()> {
         self.progress.next = next;
-        write_json(&self.folder.progress(), &self.progress)
+        write_checked(&self.folder.progress(), &self.progress)
     }
 
     /// A client that stops at a ledger which lacks an id that this sequencer was given.
@@ -337,8 +354,8 @@ impl<R: Packable> Sequencer<R> {
             next: Next::Follows,
             taking_over: None,
         };
-        write_json(&self.folder.progress(), &self.progress)?;
-        UndoLog::of_rules::<R>(&self.folder.state()).prune(end, REWIND_BLOCKS_MAX)?;
+        write_checked(&self.folder.progress(), &self.progress)?;
+        UndoLog::of_rules::<R>(self.folder.hold_state()?.path()).prune(end, REWIND_BLOCKS_MAX)?;
         info!(block, batch_id, "proven");
         Ok(())
     }
@@ -349,7 +366,7 @@ impl<R: Packable> Sequencer<R> {
         self.state = Some(self.folder.state_at(checkpoint)?);
         self.in_flight.clear();
         (self.progress.proven, self.progress.checkpoint, self.progress.next) = (block, checkpoint, next);
-        write_json(&self.folder.progress(), &self.progress)?;
+        write_checked(&self.folder.progress(), &self.progress)?;
         self.folder.abandon_receipts_after(block)
     }
 }

@@ -282,7 +282,7 @@ fn blocks_in_flight_outlast_a_change_to_blobs_and_back() {
         succeeds(rollup.run_until(block, after));
         assert_eq!(read_json(&rollup.receipt(block))["batch_id"], 2 * block, "it is proven again, with the new flags");
     }
-    let has = |name: &str| rollup.dir.path().join("rollup/blobs").join(name).exists();
+    let has = |name: &str| rollup.dir.path().join("rollup/blobs").join(name).try_exists().unwrap();
     assert_eq!(["1.blobs", "1.blobs.json", "2.blobs", "2.blobs.json"].map(has), [true, true, false, false]);
 }
 
@@ -529,7 +529,7 @@ fn crashes_prove_nothing_twice(rollup: &Rollup) {
     succeeds(rollup.sequencer("make-up --blocks 5 --payments 2"));
     // Each life is a little longer than the last, so that the kills are spread over the work on any machine.
     let mut life = Duration::from_millis(5);
-    while !rollup.receipt(5).exists() {
+    while !rollup.receipt(5).try_exists().unwrap() {
         assert!(life < PATIENCE, "gave up waiting until block 5 is proven");
         let _killed = rollup.run();
         sleep(life);
@@ -550,7 +550,7 @@ fn the_leader_is_lost(rollup: &Rollup) {
     let node = rollup.description["processes"].as_array().unwrap().iter().find(|node| node["name"] == leader);
     kill_process(Pid::from_raw(node.unwrap()["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
     succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
-    eventually("block 8 is proven", || rollup.receipt(8).exists());
+    eventually("block 8 is proven", || rollup.receipt(8).try_exists().unwrap());
     assert_eq!(rollup.proven_ids(), [1, 2, 3, 4, 5, 6, 7, 8]);
 }
 
@@ -592,7 +592,7 @@ fn the_keys_change(rollup: &Rollup) {
     tutti("keys switch v2");
     succeeds(rollup.sequencer("make-up --blocks 1 --payments 2"));
     fails_saying(rollup.run_until(10, KEY), "no trusted key");
-    assert!(!rollup.receipt(10).exists());
+    assert!(!rollup.receipt(10).try_exists().unwrap());
     succeeds(rollup.run_until(10, &format!("{KEY} --key keys/v2/verifying-key.hex")));
     tutti("verify --key keys/v2/verifying-key.hex rollup/receipts/10.json");
 }
@@ -629,7 +629,7 @@ fn open_blocks_survive_a_crash(rollup: &Rollup) {
     // A block is closed with two payments that it never had while it was open, and neither is lost.
     let (_running, mut log) = fill(12, &two, "other");
     assert!(log.any(|line| line.unwrap().contains("sent whole")));
-    eventually("block 12 is proven", || rollup.receipt(12).exists());
+    eventually("block 12 is proven", || rollup.receipt(12).try_exists().unwrap());
     assert_eq!(read_json(&rollup.receipt(12))["batch_id"], id + 1);
 }
 
@@ -658,7 +658,7 @@ fn receipts_outlive_the_progress(rollup: &Rollup) {
     let (progress, receipt) = (fs::read(path("progress.json")).unwrap(), fs::read(rollup.receipt(12)).unwrap());
     fs::remove_file(path("progress.json")).unwrap();
     fails_saying(rollup.sequencer("rewind 0"), "progress.json is missing");
-    assert!((1..=12).all(|block| rollup.receipt(block).exists()));
+    assert!((1..=12).all(|block| rollup.receipt(block).try_exists().unwrap()));
 
     fs::write(path("progress.json"), progress).unwrap();
     succeeds(rollup.sequencer("rewind 11"));
@@ -691,7 +691,7 @@ impl Rollup {
         let mut cluster = Running(tutti(dir.path(), &format!("{up} {circuit} {curve} {flags}")).spawn().unwrap());
         eventually("the cluster is up", || {
             assert!(cluster.0.try_wait().unwrap().is_none(), "`tutti up` has ended");
-            dir.path().join("cluster.json").exists()
+            dir.path().join("cluster.json").try_exists().unwrap()
         });
         let description = read_json(&dir.path().join("cluster.json"));
         fs::write(dir.path().join("token"), description["token"].as_str().unwrap()).unwrap();
@@ -762,7 +762,7 @@ impl Rollup {
             succeeds(tutti(self.dir.path(), &format!("verify --key {KEY} rollup/receipts/{block}.json")));
             receipt["batch_id"].as_u64().unwrap()
         };
-        let ids: Vec<_> = (1..).take_while(|&block| self.receipt(block).exists()).map(check).collect();
+        let ids: Vec<_> = (1..).take_while(|&block| self.receipt(block).try_exists().unwrap()).map(check).collect();
         assert!(ids.is_sorted_by(|a, b| a < b), "{ids:?}");
         ids
     }

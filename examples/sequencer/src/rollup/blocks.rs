@@ -7,11 +7,13 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use serde::de::IgnoredAny;
 use tracing::warn;
-use tutti_files::Access;
-use tutti_payments::{Operation, Packable, RollupRules, parse_operations, read_operations};
+use tutti_files::{Access, found};
+use tutti_payments::{Operation, RollupRules};
 
-use crate::folder::Folder;
+use crate::block_file::{self, Owners};
+use crate::folder::{Folder, exists};
 
 /// Each line starts so, and has this nowhere else.
 const OPENING: &[u8] = b"[{";
@@ -34,8 +36,11 @@ impl Log {
     }
 
     /// Returns once the operations are on disk. After an error, nothing more may be written.
-    pub fn append(&mut self, operations: &[Operation]) -> Result<()> {
+    pub fn append(&mut self, operations: &[Operation], owners: &Owners) -> Result<()> {
         let path = self.folder.open_block(self.block);
+        if self.file.is_none() {
+            self.check_name_is_free()?;
+        }
         let mut append = || {
             let file = match &mut self.file {
                 Some(file) => file,
@@ -45,7 +50,7 @@ impl Log {
                     self.file.insert(file)
                 }
             };
-            file.write_all(line(operations).as_bytes())?;
+            file.write_all(block_file::line(operations, owners).as_bytes())?;
             file.sync_data()
         };
         append().with_context(|| format!("cannot write {}", path.display()))
@@ -54,19 +59,18 @@ impl Log {
     /// Closes the block, which must not be empty, and goes on to the next.
     pub fn close(&mut self) -> Result<()> {
         let (open, closed) = (self.folder.open_block(self.block), self.folder.block(self.block));
+        self.check_name_is_free()?;
         tutti_files::rename(&open, &closed).with_context(|| format!("cannot write {}", closed.display()))?;
         (self.block, self.file) = (self.block + 1, None);
         Ok(())
     }
-}
 
-fn line(operations: &[Operation]) -> String {
-    let objects = Vec::from_iter(operations.iter().map(RollupRules::to_json_line));
-    format!("[{}]\n", Vec::from_iter(objects.iter().map(|object| object.trim_end())).join(","))
-}
-
-pub fn read(path: &Path) -> Result<Vec<Operation>> {
-    Ok(read_operations::<RollupRules>(path)?)
+    /// A closed block has been acknowledged, so nothing may take its place.
+    fn check_name_is_free(&self) -> Result<()> {
+        let closed = self.folder.block(self.block);
+        ensure!(!exists(&closed)?, "{} is there already; start the sequencer again", closed.display());
+        Ok(())
+    }
 }
 
 /// Closes the block that a crash has left open, if there is one, and returns the number of the last block.
@@ -76,13 +80,18 @@ pub fn read(path: &Path) -> Result<Vec<Operation>> {
 pub fn recover(folder: &Folder) -> Result<u64> {
     let block = folder.last_block()?;
     let (open, closed) = (folder.open_block(block), folder.block(block));
-    if !open.exists() {
-        return Ok(block);
-    }
-    let bytes = fs::read(&open).with_context(|| format!("cannot read {}", open.display()))?;
+    let read = |path| found(fs::read(path)).with_context(|| format!("cannot read {}", Path::display(path)));
+    let Some(bytes) = read(&open)? else { return Ok(block) };
     let whole =
         whole_lines(&bytes).with_context(|| format!("{} is damaged; restore it from a copy", open.display()))?;
-    if !whole.is_empty() && !closed.exists() {
+    let earlier = read(&closed)?;
+    ensure!(
+        earlier.as_ref().is_none_or(|earlier| earlier.starts_with(whole)),
+        "{} has operations that {} lacks. Move it to returned.json, and they go into a later block",
+        open.display(),
+        closed.display()
+    );
+    if !whole.is_empty() && earlier.is_none() {
         tutti_files::replace(&closed, whole, Access::Usual)
             .with_context(|| format!("cannot write {}", closed.display()))?;
     }
@@ -93,37 +102,23 @@ pub fn recover(folder: &Folder) -> Result<u64> {
         let kept = folder.abandon(&open, &format!("torn-{block}"))?;
         warn!(block, "a crash has torn its last line, which is left out. {} has all that was there", kept.display());
     }
-    Ok(if closed.exists() { block } else { block - 1 })
+    Ok(if whole.is_empty() && earlier.is_none() { block - 1 } else { block })
 }
 
 /// All but a torn last line.
 fn whole_lines(bytes: &[u8]) -> Result<&[u8]> {
     let lines = Vec::from_iter(bytes.split_inclusive(|&byte| byte == b'\n'));
     let Some((last, earlier)) = lines.split_last() else { return Ok(bytes) };
-    let is_whole = |line: &[u8]| line.ends_with(b"]\n") && parse_operations::<RollupRules>(line).is_ok();
+    let is_whole = |line: &[u8]| line.ends_with(b"]\n") && block_file::parse::<RollupRules>(line).is_ok();
     if let Some(place) = earlier.iter().position(|line| !is_whole(line)) {
-        anyhow::bail!("line {} is not a list of operations", place + 1);
+        anyhow::bail!("line {} is not a sound list of operations", place + 1);
     }
     // A tear cuts a line short, or leaves zeros in it. With any other fault the line was whole once, and was acknowledged.
     // So it was if another list has been begun after it, and zeros have only wiped out its end.
     let is_one_list = last[1..].windows(OPENING.len()).all(|bytes| bytes != OPENING);
-    let is_torn = is_one_list && (!last.ends_with(b"\n") || last.contains(&0));
-    ensure!(is_torn || is_whole(last), "its last line is not a list of operations");
+    let is_cut_short = !last.ends_with(b"\n")
+        && serde_json::from_slice::<IgnoredAny>(last).map_or_else(|error| error.is_eof(), |_| last.ends_with(b"]"));
+    let is_torn = is_one_list && (is_cut_short || last.contains(&0));
+    ensure!(is_torn || is_whole(last), "its last line is not a sound list of operations");
     Ok(if is_torn { &bytes[..bytes.len() - last.len()] } else { bytes })
-}
-
-/// Moves the operations of the blocks after `kept` to the front of those that are [returned](Folder::returned), and those
-/// blocks to `abandoned/`. It returns how many signed operations are there. After a crash some may be there twice.
-pub fn take_apart_after(folder: &Folder, kept: u64) -> Result<usize> {
-    let blocks = kept.saturating_add(1)..=recover(folder)?;
-    let earlier = Some(folder.returned()).filter(|path| path.exists());
-    let files = blocks.clone().map(|block| folder.block(block)).chain(earlier);
-    let operations = files.map(|path| read(&path)).collect::<Result<Vec<_>>>()?.concat();
-    let lines = String::from_iter(operations.iter().map(RollupRules::to_json_line));
-    tutti_files::replace(&folder.returned(), lines.as_bytes(), Access::Usual).context("cannot write returned.json")?;
-    // The last goes first, so that a crash leaves no gap.
-    for block in blocks.rev() {
-        folder.abandon(&folder.block(block), &format!("block-{block}"))?;
-    }
-    Ok(operations.iter().filter(|operation| operation.kind.is_signed()).count())
 }

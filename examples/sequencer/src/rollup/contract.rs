@@ -1,23 +1,18 @@
-//! What the sequencer reads of contracts/Rollup.sol. Each read names its block by hash.
+//! What the sequencer reads of contracts/Rollup.sol, by the rules of [`chain`](super::chain).
 
 use std::ops::Range;
-use std::time::Duration;
 
-use alloy_primitives::{Address, B256, Bytes, U64};
-use alloy_rpc_client::RpcClient;
+use alloy_primitives::{Address, B256};
 use alloy_sol_types::{SolCall, sol};
 use anyhow::{Context, Result, ensure};
-use futures::{Stream, StreamExt, stream, try_join};
-use serde::Deserialize;
-use serde_json::json;
+use futures::{Stream, StreamExt, stream};
 use tutti_payments::{CheckpointWords, Kind, Operation, domain_of};
 
-use super::rpc::{self, node_error};
+use super::chain::{Header, Node, wait_for};
+use super::rpc;
 
 /// How many requests are read at once.
 const READS_AT_ONCE: usize = 16;
-const READ_TRIES_MAX: u32 = 4;
-const READ_PAUSE: Duration = Duration::from_secs(1);
 
 sol! {
     function domain() returns (uint256);
@@ -28,109 +23,99 @@ sol! {
     function tail() returns (uint64);
     function queue(uint64 number) returns (uint128 record, uint64 time, bool refunded);
     function keys(uint32 index) returns (bytes32);
+    function accounts(uint32 index) returns (address owner, uint64 owed, bool escaped);
 }
 
+#[derive(Clone)]
 pub struct Contract {
-    node: RpcClient,
+    pub node: Node,
     pub chain_id: u64,
     pub address: Address,
 }
 
-/// One of Ethereum's.
-#[derive(Clone, Copy, Debug, Deserialize)]
-pub struct Header {
-    pub number: U64,
-    pub hash: B256,
-    pub timestamp: U64,
+/// The contract as of one block.
+#[derive(Clone)]
+pub struct Position {
+    pub block: Header,
+    /// The state that it has settled.
+    pub settled: CheckpointWords,
+    /// The numbers of the requests that it has not settled.
+    pub unsettled: Range<u64>,
+    pub is_frozen: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Request {
+    pub operation: Operation,
+    /// Who made a sign-up. Anyone can sign up with another's key, so only this says whose the account is.
+    pub owner: Option<Address>,
 }
 
 impl Contract {
-    /// Fails unless the contract is there, and expects signatures that name this chain and this address.
     pub async fn connect(url: &str, address: Address) -> Result<Self> {
-        let node = rpc::connect(url, None).context("cannot use --rpc")?;
-        let chain_id = node.request_noparams::<U64>("eth_chainId").await.map_err(node_error)?.to();
-        let contract = Contract { node, chain_id, address };
-        let advice = || format!("chain {chain_id} has no rollup's contract at {address}; check --rpc and --contract");
-        let domain = contract.call(domainCall {}, &contract.block("latest").await?).await.with_context(advice)?;
-        ensure!(
-            domain == contract.domain(),
-            "the domain that {address} expects is not that of chain {chain_id}; check --rpc"
-        );
-        Ok(contract)
+        let node = Node(rpc::connect(url, None).context("cannot use --rpc")?);
+        Ok(Contract { chain_id: wait_for(|| node.chain_id()).await, node, address })
     }
 
     pub fn domain(&self) -> u128 {
         domain_of(self.chain_id, self.address.into())
     }
 
-    /// By its tag.
-    pub async fn block(&self, tag: &str) -> Result<Header> {
-        self.find_block(tag).await?.with_context(|| format!("the node has no block `{tag}`"))
+    /// The latest position. It fails unless the contract expects signatures that name this chain and this address.
+    pub async fn position_for_a_new_folder(&self, requests_settled: u64) -> Result<Position> {
+        let (domain, position) = wait_for(|| async {
+            let block = self.node.head(0).await?;
+            let (domain, position) = (self.get(domainCall {}, &block).await?, self.position(block).await?);
+            let has_caught_up = position.unsettled.start >= requests_settled;
+            ensure!(has_caught_up, "the Ethereum node is behind this folder's state");
+            Ok((domain, position))
+        })
+        .await;
+        let Contract { address, chain_id, .. } = self;
+        ensure!(
+            domain == self.domain(),
+            "the domain that {address} expects is not that of chain {chain_id}; check --rpc"
+        );
+        Ok(position)
     }
 
-    /// Whether a block is still in the node's chain.
-    pub async fn has(&self, block: &Header) -> Result<bool> {
-        Ok(self.find_block(&format!("{:#x}", block.number)).await?.is_some_and(|found| found.hash == block.hash))
+    pub async fn position(&self, block: Header) -> Result<Position> {
+        Ok(Position {
+            settled: [self.get(rootCall {}, &block).await?.0, self.get(paymentsHashCall {}, &block).await?.0],
+            unsettled: self.get(headCall {}, &block).await?..self.get(tailCall {}, &block).await?,
+            is_frozen: self.get(frozenCall {}, &block).await?,
+            block,
+        })
     }
 
-    async fn find_block(&self, name: &str) -> Result<Option<Header>> {
-        self.node.request("eth_getBlockByNumber", json!([name, false])).await.map_err(node_error)
+    /// How many requests it has had. `None` before it was deployed.
+    pub async fn tail(&self, at: &Header) -> Result<Option<u64>> {
+        self.node.view(self.address, tailCall {}, at.hash).await
     }
 
-    /// The state that it has settled.
-    pub async fn settled(&self, at: &Header) -> Result<CheckpointWords> {
-        let (root, payments_hash) = try_join!(self.call(rootCall {}, at), self.call(paymentsHashCall {}, at))?;
-        Ok([root.0, payments_hash.0])
+    /// Each of these requests, with its time.
+    pub fn requests(&self, numbers: Range<u64>, at: &Header) -> impl Stream<Item = Result<(Request, u64)>> {
+        stream::iter(numbers).map(move |number| self.request(number, at)).buffered(READS_AT_ONCE)
     }
 
-    pub async fn is_frozen(&self, at: &Header) -> Result<bool> {
-        self.call(frozenCall {}, at).await
-    }
-
-    /// The numbers of the requests that it has not settled.
-    pub async fn unsettled(&self, at: &Header) -> Result<Range<u64>> {
-        let (head, tail) = try_join!(self.call(headCall {}, at), self.call(tailCall {}, at))?;
-        Ok(head..tail)
-    }
-
-    /// How many requests it has had. That is 0 before it was deployed.
-    pub async fn tail(&self, at: &Header) -> Result<u64> {
-        let answer = self.answer(&tailCall {}, at).await?;
-        Ok(if answer.is_empty() { 0 } else { tailCall::abi_decode_returns(&answer)? })
-    }
-
-    /// Each of these requests, with its time. Anyone can queue more than a node will serve at once, so a read that fails
-    /// is tried again after a pause.
-    pub fn requests(&self, numbers: Range<u64>, at: &Header) -> impl Stream<Item = Result<(Operation, u64)>> {
-        let patiently = move |number| async move {
-            for _ in 1..READ_TRIES_MAX {
-                match self.request(number, at).await {
-                    Ok(request) => return Ok(request),
-                    Err(_) => tokio::time::sleep(READ_PAUSE).await,
-                }
+    async fn request(&self, number: u64, at: &Header) -> Result<(Request, u64)> {
+        let queueReturn { record, time, .. } = self.get(queueCall { number }, at).await?;
+        let (key, owner) = match Operation::of_record(record) {
+            Some(Operation { kind: Kind::SignUp, from: index, .. }) => {
+                (self.get(keysCall { index }, at).await?, Some(self.get(accountsCall { index }, at).await?.owner))
             }
-            self.request(number, at).await
+            _ => (B256::ZERO, None),
         };
-        stream::iter(numbers).map(patiently).buffered(READS_AT_ONCE)
+        let operation = Operation::of_request(number, record, &key.0);
+        let operation =
+            operation.with_context(|| format!("number {number} of the contract's queue is not a request"))?;
+        Ok((Request { operation, owner }, time))
     }
 
-    pub async fn request(&self, number: u64, at: &Header) -> Result<(Operation, u64)> {
-        let queueReturn { record, time, .. } = self.call(queueCall { number }, at).await?;
-        let key = match Operation::of_record(record) {
-            Some(Operation { kind: Kind::SignUp, from, .. }) => self.call(keysCall { index: from }, at).await?,
-            _ => B256::ZERO,
-        };
-        let request = Operation::of_request(number, record, &key.0);
-        Ok((request.with_context(|| format!("number {number} of the contract's queue is not a request"))?, time))
-    }
-
-    async fn call<C: SolCall>(&self, call: C, at: &Header) -> Result<C::Return> {
-        let answer = self.answer(&call, at).await?;
-        C::abi_decode_returns(&answer).ok().with_context(|| format!("the contract gave no answer to {}", C::SIGNATURE))
-    }
-
-    async fn answer(&self, call: &impl SolCall, at: &Header) -> Result<Bytes> {
-        let params = json!([{ "to": self.address, "data": Bytes::from(call.abi_encode()) }, { "blockHash": at.hash }]);
-        self.node.request("eth_call", params).await.map_err(node_error)
+    async fn get<C: SolCall>(&self, call: C, at: &Header) -> Result<C::Return> {
+        let Contract { address, chain_id, .. } = self;
+        self.node.view(*address, call, at.hash).await?.with_context(|| {
+            format!("the node shows no rollup's contract at {address} on chain {chain_id}; check --rpc and --contract")
+        })
     }
 }

@@ -6,17 +6,19 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::mpsc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tokio::sync::{MutexGuard, oneshot};
 use tokio::time::{Instant, timeout_at};
 use tracing::info;
 use tutti_payments::{BRIDGE_RECORDS_MAX, CheckpointWords, Invalid, Kind, Operation, Overlay, RollupRules};
 
 use super::blocks::{self, Log};
+use super::contract::Request;
 use super::returned::Returned;
 use super::{Accounts, Shared};
+use crate::block_file::{self, Contents, Owners};
 use crate::filling::Seals;
-use crate::folder::Folder;
+use crate::folder::{Folder, exists};
 
 /// So many closed blocks are remembered, to answer an operation that is posted again. No more may wait for their seals.
 const BLOCKS_REMEMBERED: usize = 8;
@@ -54,6 +56,8 @@ pub enum Refusal {
     Unsettled,
     /// The operations that a rewind has returned go first.
     Rewinding,
+    /// It was signed for an account that a reorg has given to somebody else.
+    Barred,
 }
 
 /// Operations that came together, and the way to answer.
@@ -94,6 +98,8 @@ struct Block {
     places: HashMap<(u32, u32), usize>,
     /// How many are not payments.
     bridge_records: u32,
+    /// Of the open block's sign-ups.
+    owners: Owners,
 }
 
 impl Block {
@@ -134,7 +140,7 @@ pub struct Mempool {
     /// When the open block closes.
     due: Instant,
     /// The contract's next requests, in order.
-    pub waiting: VecDeque<Operation>,
+    pub waiting: VecDeque<Request>,
     /// How many requests the contract has had, final or not.
     pub tail: u64,
     returned: Returned,
@@ -156,13 +162,16 @@ impl Mempool {
         let (mut ends, mut closed) = (BTreeMap::from([(proven, state.checkpoint_words())]), BTreeMap::new());
         for block in proven.min(last.saturating_sub(BLOCKS_REMEMBERED as u64)) + 1..=last {
             let path = folder.block(block);
-            if block <= proven && !path.exists() {
+            if block <= proven && !exists(&path)? {
                 continue;
             }
-            let operations = blocks::read(&path)?;
+            let Contents { operations, is_checked, .. } = block_file::read::<RollupRules>(&path)?;
             if block > proven {
                 let damaged = |(index, why)| anyhow!("operation {index} of {} is invalid: {why}", path.display());
                 state.apply(&operations).map_err(damaged)?;
+                let signatures =
+                    if is_checked { Vec::new() } else { Overlay::new(&state).check_signatures(&operations) };
+                (0..).zip(signatures).try_for_each(|(index, verdict)| verdict.map_err(|why| damaged((index, why))))?;
                 ends.insert(block, state.checkpoint_words());
             }
             closed.insert(block, Block::of(operations));
@@ -188,9 +197,9 @@ impl Mempool {
         Ok((mempool, sender))
     }
 
-    /// The open block's number, and its operations so far.
-    pub fn open_block(&self) -> (u64, &[Operation]) {
-        (self.log.block(), &self.open.operations)
+    /// The open block's number, and its operations so far, and the owners of their sign-ups.
+    pub fn open_block(&self) -> (u64, &[Operation], &Owners) {
+        (self.log.block(), &self.open.operations, &self.open.owners)
     }
 
     /// The latest block that ends at this checkpoint, unless that is so old that only its receipt knows.
@@ -238,6 +247,7 @@ impl Mempool {
         match (verdict, signature) {
             (Err(Invalid::Nonce { .. }), Ok(())) if let Some(block) = self.block_with(operation) => Ok(block),
             (Err(Invalid::Nonce { .. }), Err(why)) | (Err(why), _) => Err(Refusal::Invalid(why)),
+            _ if self.returned.bars(operation) => Err(Refusal::Barred),
             _ if operation.fee < least => Err(Refusal::FeeTooLow { least }),
             _ if !self.returned.is_empty() => Err(Refusal::Rewinding),
             // A request waits behind all these blocks, and the contract freezes if that takes too long.
@@ -270,21 +280,41 @@ impl Mempool {
                 self.close()?;
             }
             let returned = self.returned.next(&self.accounts, self.tail);
-            let Some(operation) = returned.or(self.waiting.front().copied()) else { return Ok(()) };
+            let request = self.waiting.front().map(|request| request.operation);
+            let Some(operation) = returned.or(request) else { return Ok(()) };
+            if returned.is_some() && !self.returned.is_checked {
+                self.check_returned_signature(&operation)?;
+            }
             match self.add(operation) {
                 Err(Refusal::Backlog) => return Ok(()),
                 // At the pace of the cadence, a flood of requests could keep one waiting until the contract froze.
                 Err(Refusal::BridgeFull) => self.close()?,
                 verdict if returned.is_some() => self.returned.pop(verdict),
                 Err(why) => bail!("request {} cannot be served: {why:?}", operation.nonce),
-                Ok(()) => _ = self.waiting.pop_front(),
+                Ok(()) => {
+                    let request = self.waiting.pop_front().expect("it was the next");
+                    self.open.owners.extend(request.owner.map(|owner| (operation.from, owner)));
+                    self.returned.hear_of(&request);
+                }
             }
         }
     }
 
+    /// A sender with no key has not signed up yet, and the operation is refused for that.
+    fn check_returned_signature(&self, operation @ &Operation { from, nonce, .. }: &Operation) -> Result<()> {
+        let has_key = self.accounts.account(from).is_some_and(|(key, _)| key != Default::default());
+        ensure!(
+            !has_key || self.accounts.check_signatures(&[*operation])[0].is_ok(),
+            "returned.json is damaged: account {from} did not sign the operation with the nonce {nonce}. Mend that from \
+             the blocks in abandoned/, or delete it"
+        );
+        Ok(())
+    }
+
     fn sync(&mut self) -> Result<()> {
+        self.returned.save_barred()?;
         if self.synced < self.open.operations.len() {
-            self.log.append(&self.open.operations[self.synced..])?;
+            self.log.append(&self.open.operations[self.synced..], &self.open.owners)?;
             self.synced = self.open.operations.len();
         }
         Ok(())

@@ -7,13 +7,17 @@
 //! ```
 
 mod blocks;
+#[path = "../../../../settler/src/chain.rs"]
+mod chain;
 mod contract;
 mod limits;
 mod mempool;
+mod requests;
 mod returned;
 mod routes;
 #[path = "../../../../settler/src/rpc.rs"]
 mod rpc;
+mod taken_apart;
 mod watcher;
 
 use std::sync::Arc;
@@ -27,13 +31,13 @@ use tokio::sync::{Mutex, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::info;
 use tutti_client::api::spell_state;
-use tutti_payments::{Blobs, CheckpointWords, FEE_BITS, Packing, RollupRules, Rules, State, StateFile};
+use tutti_payments::{Blobs, CheckpointWords, FEE_BITS, Overlay, Packing, RollupRules, Rules, State};
 
 use self::contract::Contract;
 use self::mempool::{Mempool, Policy};
-use self::watcher::Watcher;
+use self::watcher::{Overtaken, Seen, Watcher};
 use crate::cluster::Cluster;
-use crate::folder::Folder;
+use crate::folder::{Folder, exists};
 use crate::receipt::PinnedKeys;
 use crate::sequencer::Sequencer;
 
@@ -80,7 +84,7 @@ fn cadence(text: &str) -> Result<Duration> {
 
 /// Whether a folder's state is of the circuit `rollup`.
 pub fn is_in(folder: &Folder) -> Result<bool> {
-    Ok(folder.state().exists() && StateFile::lock(&folder.state())?.describe()?.0 == RollupRules::KIND)
+    Ok(exists(folder.state())? && folder.hold_state()?.describe()?.0 == RollupRules::KIND)
 }
 
 /// Serves users, and gets every block up to `last_block` proven. What `asked` leaves out comes from the cluster's keys.
@@ -95,27 +99,35 @@ pub async fn run(
     Blobs::prepare();
     let packing = packing(&cluster, asked).await?;
     let contract = Contract::connect(&options.rpc, options.contract).await?;
-    let (domain, settled) = (contract.domain(), contract.settled(&contract.block("latest").await?).await?);
-    let mut sequencer = Sequencer::open(folder.clone(), |folder| genesis(folder, domain, settled))?;
-    let (proven, state) = sequencer.proven();
-    ensure!(state.domain() == domain, "this folder is another contract's; check --rpc and --contract");
+    let genesis = if exists(folder.progress())? { None } else { Some(genesis(&folder, &contract).await?) };
+    let mut sequencer = Sequencer::open(folder.clone(), |_| genesis.context("progress.json is missing"))?;
+    let is_ours = sequencer.proven().1.domain() == contract.domain();
+    ensure!(is_ours, "this folder is another contract's; check --rpc and --contract");
 
     let Options { cadence, unsettled_max, least_payment_fee, least_withdrawal_fee, rate, .. } = options;
     let policy =
         Policy { cadence, slots: packing.slots_max() as usize, unsettled_max, least_payment_fee, least_withdrawal_fee };
-    let (mempool, seals) = Mempool::recover(folder.clone(), policy, proven, state)?;
-    let mempool = Arc::new(Mutex::new(mempool));
+    // The capacity limits only new blocks. One that was closed under larger keys is the cluster's to take or refuse.
+    let packing = Packing { capacity: None, ..packing };
+    let (mempool, seals, watcher) = loop {
+        let (proven, state) = sequencer.proven();
+        let (mempool, seals) = Mempool::recover(folder.clone(), policy, proven, state)?;
+        let mempool = Arc::new(Mutex::new(mempool));
+        let mut watcher = Watcher::new(contract.clone(), folder.clone(), mempool.clone(), cadence)?;
+        let Err(error) = watcher.start().await else { break (mempool, seals, watcher) };
+        let Overtaken(old_blocks) = error.downcast()?;
+        take_apart_after(&mut sequencer, &folder, old_blocks[0].block - 1).await?;
+        old_blocks.iter().try_for_each(|old| taken_apart::put_back(&folder, old))?;
+    };
     let (posts, posted) = mpsc::channel(limits::CONNECTIONS_MAX);
     let routes = routes::Routes::new(mempool.clone(), posts, &contract, rate);
-    let mut watcher = Watcher::new(contract, folder, mempool.clone());
-    watcher.look().await?;
 
     let listener = TcpListener::bind(&options.listen).await.context("cannot listen at --listen")?;
     let mut stop = signal(SignalKind::terminate())?;
     println!("Listening on http://{}", listener.local_addr()?);
     // Tasks of their own, since packing holds this thread.
     let committing = AbortOnDropHandle::new(tokio::spawn(mempool::commit_posts(mempool, posted)));
-    let watching = AbortOnDropHandle::new(tokio::spawn(watcher.watch(cadence)));
+    let watching = AbortOnDropHandle::new(tokio::spawn(watcher.watch()));
     let _serving = AbortOnDropHandle::new(tokio::spawn(routes.serve(listener)));
     let proving = async { sequencer.telling(seals).run(&cluster.identified().await?, keys, packing, last_block).await };
     tokio::select! {
@@ -136,9 +148,11 @@ async fn packing(cluster: &Cluster, asked: Packing) -> Result<Packing> {
 }
 
 /// A new folder starts where the contract is: at the empty tree, or at a state that was rebuilt into it.
-fn genesis(folder: &Folder, domain: u128, settled: CheckpointWords) -> Result<Accounts> {
+async fn genesis(folder: &Folder, contract: &Contract) -> Result<Accounts> {
     ensure!(folder.last_block()? == 0, "progress.json is missing, but this folder has blocks; put that file back");
-    let state = if folder.state().exists() { State::load(&folder.state())? } else { State::empty(domain) };
+    let domain = contract.domain();
+    let state = if exists(folder.state())? { State::load(&folder.state())? } else { State::empty(domain) };
+    let settled = contract.position_for_a_new_folder(Overlay::new(&state).tally().requests).await?.settled;
     ensure!(
         state.checkpoint_words() == settled,
         "the contract has settled batches that this folder lacks. Use the folder that made them, or else run \
@@ -152,13 +166,25 @@ fn genesis(folder: &Folder, domain: u128, settled: CheckpointWords) -> Result<Ac
 /// [`Sequencer::rewind`], and the blocks after `block` are taken apart. The next run takes what is still valid of them.
 pub async fn rewind(folder: Folder, block: u64, chain_end: Option<CheckpointWords>, queue: &str) -> Result<()> {
     let mut sequencer = Sequencer::<RollupRules>::open(folder.clone(), |_| bail!("progress.json is missing"))?;
-    let (proven, _) = sequencer.proven();
-    // Blocks that have no receipt yet are sent again as they are, since their old proofs may still be settled.
-    sequencer.rewind(block.min(proven), chain_end, queue).await?;
-    // To take a queue over, the blocks need not change.
-    if chain_end.is_none() {
-        let count = blocks::take_apart_after(&folder, block)?;
-        info!("{count} signed operations wait in {} for the next run", folder.returned().display());
+    if chain_end.is_some() {
+        // To take a queue over, the blocks need not change.
+        let (proven, _) = sequencer.proven();
+        return sequencer.rewind(block.min(proven), chain_end, queue).await;
     }
+    let settled = Seen::read(&folder)?.settled_block;
+    ensure!(
+        block >= settled,
+        "the contract had settled block {settled} at the last run, so that block cannot be replaced. If a reorg has undone \
+         that, run the sequencer first"
+    );
+    take_apart_after(&mut sequencer, &folder, block).await
+}
+
+async fn take_apart_after(sequencer: &mut Sequencer<RollupRules>, folder: &Folder, block: u64) -> Result<()> {
+    // Blocks that have no receipt yet are sent again as they are, since their old proofs may still be settled.
+    let last_proven = sequencer.proven().0.min(block);
+    sequencer.rewind(last_proven, None, "").await?;
+    let count = taken_apart::after(folder, block, last_proven, sequencer.proven().1)?;
+    info!("{count} signed operations wait in {}", folder.returned().display());
     Ok(())
 }

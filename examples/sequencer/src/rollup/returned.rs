@@ -1,33 +1,102 @@
 //! The operations of the blocks that a rewind has taken apart. They go back in their old order, and each old request gives
 //! its place to the chain's request of that number. A reorg may have moved a request back, so an operation that is invalid
 //! in its place has a second try, after all the chain's requests. Only then is it dropped.
+//!
+//! An operation names its accounts by index, and a reorg may give an index to somebody else. Such an operation is *barred*:
+//! it is still validly signed, and anyone who has seen it could post it again.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::fmt::Display;
 
 use anyhow::Result;
+use serde::{Deserialize, Serialize};
 use tracing::{info, warn};
 use tutti_payments::{Invalid, Kind, Operation, Overlay, RollupRules};
 
-use super::blocks;
+use super::contract::Request;
 use super::mempool::Refusal;
-use crate::folder::Folder;
+use crate::block_file::{self, Contents, Owners};
+use crate::folder::{Folder, exists, read_checked, write_checked};
 
 pub struct Returned {
-    /// Until its file has been put away.
-    folder: Option<Folder>,
+    folder: Folder,
+    /// Until it has been put away.
+    has_file: bool,
+    /// Whether every line of that file had a checksum. If not, the signatures must be checked again.
+    pub is_checked: bool,
     operations: VecDeque<Operation>,
     /// Those that wait for their second try. `None` during that.
     deferred: Option<Vec<Operation>>,
     /// The key that each account had signed up with, in the old blocks so far.
     old_keys: HashMap<u32, ark_bls12_381::Fr>,
+    old_owners: Owners,
+    /// The accounts that have another owner now, until their operations are among the barred.
+    changed_hands: HashSet<u32>,
+    barred: BTreeSet<Signed>,
+    /// How many of those are on disk.
+    barred_saved: usize,
+}
+
+/// All that an operation's signature covers.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Signed {
+    record: u128,
+    nonce: u32,
+}
+
+impl Signed {
+    fn of(operation: &Operation) -> Signed {
+        Signed { record: operation.record(), nonce: operation.nonce }
+    }
 }
 
 impl Returned {
     pub fn read(folder: Folder) -> Result<Self> {
-        let folder = Some(folder).filter(|folder| folder.returned().exists());
-        let operations = folder.as_ref().map_or(Ok(Vec::new()), |folder| blocks::read(&folder.returned()))?.into();
-        Ok(Returned { folder, operations, deferred: Some(Vec::new()), old_keys: HashMap::new() })
+        let has_file = exists(folder.returned())?;
+        let Contents { operations, owners, is_checked } = match has_file {
+            true => block_file::read::<RollupRules>(&folder.returned())?,
+            false => block_file::parse::<RollupRules>(&[])?,
+        };
+        let barred: BTreeSet<_> = read_checked(&folder.barred())?.unwrap_or_default();
+        Ok(Returned {
+            folder,
+            has_file,
+            is_checked,
+            operations: operations.into(),
+            deferred: Some(Vec::new()),
+            old_keys: HashMap::new(),
+            old_owners: owners,
+            changed_hands: HashSet::new(),
+            barred_saved: barred.len(),
+            barred,
+        })
+    }
+
+    pub fn bars(&self, operation: &Operation) -> bool {
+        self.barred.contains(&Signed::of(operation))
+    }
+
+    /// Call this for each request that enters a block.
+    pub fn hear_of(&mut self, &Request { operation, owner }: &Request) {
+        if owner.zip(self.old_owners.get(&operation.from)).is_some_and(|(new, &old)| new != old) {
+            self.changed_hands.insert(operation.from);
+        }
+    }
+
+    /// Call this before a block is written, since nothing else on disk says which accounts have changed hands.
+    pub fn save_barred(&mut self) -> Result<()> {
+        if !self.changed_hands.is_empty() {
+            let changed = std::mem::take(&mut self.changed_hands);
+            let names_one =
+                |it: &&Operation| it.kind.is_signed() && [it.from, it.to].iter().any(|i| changed.contains(i));
+            let operations = self.operations.iter().chain(self.deferred.iter().flatten());
+            self.barred.extend(operations.filter(names_one).map(Signed::of));
+        }
+        if self.barred.len() > self.barred_saved {
+            write_checked(&self.folder.barred(), &self.barred)?;
+            self.barred_saved = self.barred.len();
+        }
+        Ok(())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -46,10 +115,12 @@ impl Returned {
             }
             let next @ Operation { kind, from, to, nonce, key, .. } = *self.operations.front()?;
             let has_changed = |index| {
-                self.old_keys.get(&index).is_some_and(|&old| accounts.account(index).is_none_or(|now| now.0 != old))
+                let has_another_key = |&old| accounts.account(index).is_none_or(|now| now.0 != old);
+                self.changed_hands.contains(&index) || self.old_keys.get(&index).is_some_and(has_another_key)
             };
             match kind.is_signed() {
-                true if has_changed(from) || has_changed(to) => {
+                true if has_changed(from) || has_changed(to) || self.bars(&next) => {
+                    self.barred.extend(self.deferred.is_none().then(|| Signed::of(&next)));
                     self.defer(&"a reorg has undone a sign-up that it names")
                 }
                 true => return Some(next),
@@ -84,10 +155,8 @@ impl Returned {
 
     /// Call this only when all that was taken is on disk.
     pub fn put_away_if_done(&mut self) -> Result<()> {
-        if self.is_empty()
-            && let Some(folder) = self.folder.take()
-        {
-            let kept = folder.abandon(&folder.returned(), "returned")?;
+        if self.is_empty() && std::mem::take(&mut self.has_file) {
+            let kept = self.folder.abandon(&self.folder.returned(), "returned")?;
             info!(
                 "the returned operations that are still valid are in blocks again, and {} has them all",
                 kept.display()

@@ -157,6 +157,12 @@ impl From<Refusal> for Problem {
             Refusal::Invalid(why @ Invalid::Nonce { .. }) => problem(409, "nonce-ahead", why),
             Refusal::Invalid(why) => problem(422, "invalid", why),
             Refusal::Unsigned => problem(422, "invalid", "only the contract takes exits, deposits and sign-ups"),
+            Refusal::Barred => problem(
+                422,
+                "invalid",
+                "a reorg has given one of its accounts to somebody else. Check the recipient's index. To pay that one all \
+                 the same, sign another amount or fee",
+            ),
             Refusal::FeeTooLow { least } => {
                 problem(422, "fee-too-low", format!("the least fee is {least} tens of gwei"))
             }

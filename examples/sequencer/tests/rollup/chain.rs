@@ -101,7 +101,7 @@ impl Chain {
     /// The error's data, if the contract refuses the block.
     fn settle(&self, folder: &Path, block: u64) -> Result<(), Bytes> {
         let path = |name: &str| folder.join(name.replace('N', &block.to_string()));
-        eventually("the block is proven", || path("receipts/N.json").exists());
+        eventually("the block is proven", || path("receipts/N.json").try_exists().unwrap());
         let (receipt, openings) = (read_json(&path("receipts/N.json")), read_json(&path("blobs/N.blobs.json")));
         let input = |index: usize| receipt["public_inputs"][index].as_str().unwrap().parse::<U256>().unwrap();
         let (blob, bytes) = (&openings["blobs"][0], |hex: &Value| hex.as_str().unwrap().parse::<Bytes>().unwrap());
@@ -179,11 +179,15 @@ pub fn a_reorg_costs_nothing_before_finality_and_only_the_changed_request_after(
     chain.finalize();
     eventually("the request is served", || api.get("status")["requests"] == 4);
     assert_eq!([payment(2, 3), payment(9000, 4)].map(|operation| api.takes(&operation)), [4, 5]);
-    eventually("block 4 is proven", || rollup.receipt(4).exists());
+    eventually("block 4 is proven", || rollup.receipt(4).try_exists().unwrap());
     chain.reorg(before_the_deposit);
     deposit(7);
     chain.finalize();
     assert!(NotTheNextRequest::abi_decode(&chain.settle(&folder, 4).unwrap_err()).is_ok_and(|error| error.number == 3));
+    eventually("finality has passed the old chain's", || {
+        chain.finalize();
+        process.0.try_wait().unwrap().is_some()
+    });
     assert_eq!(process.0.wait().unwrap().code(), Some(1));
     let said = fs::read_to_string(rollup.dir.path().join("sequencer.log")).unwrap();
     assert!(said.contains("run `rewind 3`"), "{said}");

@@ -4,7 +4,7 @@ use std::fs;
 use std::sync::Mutex;
 
 use super::*;
-use crate::{fails_saying, succeeds};
+use crate::fails_saying;
 
 /// Users post without a pause, so each kill falls somewhere in the middle of a group, a close, a seal or a recovery.
 pub fn nothing_that_was_acknowledged_is_lost_to_a_kill() {
@@ -99,8 +99,13 @@ pub fn a_torn_tail_is_left_out_and_other_damage_stops_it() {
     assert!(api.try_post(&text(&payment(1, 0, 1, 2))).is_none_or(|(status, _)| status == 500));
     assert_eq!(process.0.wait().unwrap().code(), Some(1));
 
-    // The last of these joins two lines, as if they were one torn line.
-    for damaged in [with(start - 9..start - 5, 0), with(end - 2..end - 1, b'}'), with(start - 1..start, 0)] {
+    // The third of these joins two lines, as if they were one torn line.
+    for damaged in [
+        with(start - 9..start - 5, 0),
+        with(end - 2..end - 1, b'}'),
+        with(start - 1..start, 0),
+        with(end - 1..end, b'*'),
+    ] {
         let sandbox = after_a_crash(&damaged);
         fails_saying(sandbox.run(""), "1.open is damaged");
         assert_eq!(fs::read(sandbox.path("blocks/1.open")).unwrap(), damaged);
@@ -136,13 +141,7 @@ pub fn a_rewind_puts_back_all_that_did_not_depend_on_a_changed_request() {
     let block = &sandbox.blocks()[1];
     assert_eq!((block.len(), block[0], block[2].kind, block[3]), (4, before_the_exit, Kind::Exit, kept));
     assert_eq!([1, 2, 3].map(|account| api.balance(account)), [BALANCE + 9 - 105, 5, BALANCE]);
-    assert!(!sandbox.path("returned.json").exists());
-}
-
-/// The stand-in cancels nothing, so the sequencer must not know of any batch.
-fn rewind(sandbox: &Sandbox, block: u64) {
-    let _ = fs::remove_file(sandbox.path("sealed.json"));
-    succeeds(sequencer(sandbox.dir.path(), &format!("rewind {block}")));
+    assert!(!sandbox.path("returned.json").try_exists().unwrap());
 }
 
 pub fn a_rewind_waits_for_requests_that_a_reorg_has_only_moved() {
@@ -171,10 +170,10 @@ pub fn a_rewind_waits_for_requests_that_a_reorg_has_only_moved() {
 pub fn it_serves_only_a_contract_that_can_settle_its_blocks() {
     let sandbox = Sandbox::new(100, 1);
     let elsewhere = sandbox.args.replace(&stand_ins::CONTRACT.to_string(), &format!("0x{}", "11".repeat(20)));
-    fails_saying(
-        sequencer(sandbox.dir.path(), &format!("run {elsewhere} --listen 127.0.0.1:0")),
-        "has no rollup's contract",
-    );
+    // The node may only be behind the deployment.
+    let elsewhere = Sandbox { args: elsewhere, ..Sandbox::new(100, 1) };
+    let (_waiting, says) = elsewhere.start_logged("");
+    says("shows no rollup's contract");
 
     // Another operator has settled the sign-up, and this one goes on from a rebuilt state.
     let mut rebuilt = State::empty(0);

@@ -2,6 +2,8 @@
 
 mod chain;
 mod crashes;
+mod damage;
+mod nodes;
 mod routes;
 mod stand_ins;
 
@@ -15,7 +17,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
 use tutti_payments::parts::signature::{Secret, Signed, keys};
-use tutti_payments::{Kind, Operation, Packable, RollupRules, State, read_operations};
+use tutti_payments::{Kind, Operation, Packable, RollupRules, State, parse_operations};
 
 use self::stand_ins::World;
 use crate::{Running, eventually};
@@ -36,6 +38,15 @@ pub fn trials() -> impl Iterator<Item = Trial> {
         crashes::a_rewind_puts_back_all_that_did_not_depend_on_a_changed_request,
         crashes::a_rewind_waits_for_requests_that_a_reorg_has_only_moved,
         crashes::it_serves_only_a_contract_that_can_settle_its_blocks,
+        damage::a_flipped_bit_anywhere_stops_it_or_loses_nothing,
+        damage::a_folder_with_no_checksums_opens_whole_and_is_checked_by_other_means,
+        damage::a_file_that_cannot_be_looked_at_is_not_absent,
+        damage::it_waits_for_whoever_holds_the_state,
+        damage::a_smaller_capacity_limits_only_new_blocks,
+        nodes::a_node_that_is_behind_or_on_an_orphan_only_delays_it,
+        nodes::a_start_goes_on_through_a_node_that_limits_it,
+        nodes::an_index_that_has_changed_hands_is_never_paid,
+        nodes::blocks_that_are_settled_outlast_a_rewind,
         routes::a_bad_operation_is_refused_by_itself_with_its_reason,
         routes::requests_wait_for_finality_or_a_day_and_for_nothing_else,
         routes::sizes_rates_and_the_backlog_have_limits,
@@ -191,6 +202,29 @@ impl Sandbox {
         Serving::start(self.run(flags))
     }
 
+    /// A run whose output goes to a file, and a way to wait for words there.
+    fn start_logged(&self, flags: &str) -> (Running, impl Fn(&str) -> String + use<>) {
+        let path = self.dir.path().join("log");
+        let log = std::fs::File::create(&path).unwrap();
+        let process = Running(self.run(flags).stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap());
+        let says = move |words: &str| {
+            let rest =
+                || Some(std::fs::read_to_string(&path).ok()?.split_once(words)?.1.split_once('\n')?.0.to_owned());
+            eventually(&format!("it says `{words}`"), || rest().is_some());
+            rest().unwrap()
+        };
+        (process, says)
+    }
+
+    /// Has the contract settle the folder's first blocks.
+    fn settle(&self, blocks: &[Vec<Operation>]) {
+        let (mut state, operations) = (State::<RollupRules>::empty(0), blocks.concat());
+        state.apply(&operations).unwrap();
+        let mut world = self.world();
+        world.head = operations.iter().filter(|operation| !operation.kind.is_signed()).count();
+        world.settled = state.checkpoint_words();
+    }
+
     fn path(&self, name: &str) -> PathBuf {
         self.dir.path().join("rollup").join(name)
     }
@@ -203,12 +237,35 @@ impl Sandbox {
 
     /// The closed blocks, having checked that the packer takes them all, signatures included.
     fn blocks(&self) -> Vec<Vec<Operation>> {
-        let paths = (1..).map(|block| self.path(&format!("blocks/{block}.json"))).take_while(|path| path.exists());
-        let blocks = Vec::from_iter(paths.map(|path| read_operations::<RollupRules>(&path).unwrap()));
+        let paths =
+            (1..).map(|block| self.path(&format!("blocks/{block}.json"))).take_while(|path| path.try_exists().unwrap());
+        let blocks =
+            Vec::from_iter(paths.map(|path| parse_operations::<RollupRules>(as_of_old(&path).as_bytes()).unwrap()));
         let mut state = State::empty(stand_ins::domain());
         state.packer(Default::default()).extend(&blocks.concat()[..]).or_else(ignore_bridge_full).unwrap();
         blocks
     }
+}
+
+/// A file of the sequencer's as the first release wrote it, with no checksums and no owners.
+fn as_of_old(path: &Path) -> String {
+    let mut text = std::fs::read_to_string(path).unwrap();
+    for (field, closing) in [(r#","check":""#, '"'), (r#","owners":{"#, '}')] {
+        while let Some((before, after)) = text.split_once(field) {
+            text = [before, after.split_once(closing).unwrap().1].concat();
+        }
+    }
+    text
+}
+
+/// The stand-in cancels nothing, so the sequencer must not know of any batch.
+fn rewinding(sandbox: &Sandbox, block: u64) -> Command {
+    let _ = std::fs::remove_file(sandbox.path("sealed.json"));
+    sequencer(sandbox.dir.path(), &format!("rewind {block}"))
+}
+
+fn rewind(sandbox: &Sandbox, block: u64) {
+    crate::succeeds(rewinding(sandbox, block));
 }
 
 /// The packer says so only once all the operations have passed.

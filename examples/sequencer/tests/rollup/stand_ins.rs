@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use alloy_primitives::{Address, B256, U256, keccak256};
+use alloy_primitives::{Address, U256, keccak256};
 use axum::Router;
 use axum::body::Bytes;
 use axum::extract::{DefaultBodyLimit, Path, State};
@@ -31,7 +31,14 @@ pub struct World {
     pub head: usize,
     /// How many of those the finalized block has.
     pub finalized: usize,
+    /// The latest block's time. The finalized block's is 0.
     pub now_s: u64,
+    /// The finalized block's number. The latest block is the next.
+    pub height: u64,
+    /// The latest block is an orphan, which has these requests.
+    pub orphaned: Option<Vec<Operation>>,
+    /// The accounts that are not their usual owners'.
+    pub strangers: Vec<u32>,
     /// The next read of the root gives another block's.
     pub is_root_torn: bool,
     pub is_frozen: bool,
@@ -93,17 +100,14 @@ async fn save(State(world): State<Shared>, Path(id): Path<u64>, body: Bytes) -> 
 
 async fn node(State(world): State<Shared>, body: Bytes) -> Result<String, StatusCode> {
     let (mut world, request) = (world.lock().unwrap(), serde_json::from_slice::<Value>(&body).unwrap());
-    let (params, finalized) = (&request["params"], B256::with_last_byte(1));
+    let params = &request["params"];
     world.looks += u64::from(params[0] == "finalized");
     if world.is_node_down {
         return Err(StatusCode::BAD_GATEWAY);
     }
     let result = match request["method"].as_str().unwrap() {
         "eth_chainId" => json!(format!("{CHAIN_ID:#x}")),
-        "eth_getBlockByNumber" => {
-            let number = if params[0] == "finalized" || params[0] == "0x1" { 1 } else { 2 };
-            json!({ "number": U256::from(number), "hash": B256::with_last_byte(number), "timestamp": U256::from(world.now_s) })
-        }
+        "eth_getBlockByNumber" => header(&world, params[0].as_str().unwrap()),
         _ if params[0]["to"] != json!(CONTRACT) => json!("0x"),
         _ => {
             let data = hex::decode(&params[0]["data"].as_str().unwrap()[2..]).unwrap();
@@ -113,11 +117,31 @@ async fn node(State(world): State<Shared>, body: Bytes) -> Result<String, Status
                     return Err(StatusCode::TOO_MANY_REQUESTS);
                 }
             }
-            let words = call(&mut world, &data, params[1]["blockHash"] == json!(finalized));
+            let words = call(&mut world, &data, params[1]["blockHash"].as_str().unwrap().ends_with("01"));
             json!(format!("0x{}", String::from_iter(words.iter().map(|word| format!("{word:064x}")))))
         }
     };
     Ok(json!({ "jsonrpc": "2.0", "id": request["id"], "result": result }).to_string())
+}
+
+/// A hash changes with all that its block holds, and its last byte says whether that is the finalized block.
+fn header(world: &World, name: &str) -> Value {
+    let number = match name {
+        "finalized" => world.height,
+        "latest" => world.height + 1,
+        _ => u64::from_str_radix(&name[2..], 16).unwrap(),
+    };
+    let is_final = number <= world.height;
+    let records = Vec::from_iter(requests(world, is_final).iter().map(|it| (it.record(), it.key)));
+    let rest = (!is_final).then_some((world.settled, world.head, world.is_frozen, world.now_s, world.is_root_torn));
+    let mut hash = keccak256(format!("{:?}", (number, records, &world.strangers, rest)));
+    hash[31] = is_final.into();
+    let time = if is_final { 0 } else { world.now_s };
+    json!({ "number": U256::from(number), "hash": hash, "timestamp": U256::from(time) })
+}
+
+fn requests(world: &World, is_finalized: bool) -> &[Operation] {
+    if is_finalized { &world.requests[..world.finalized] } else { world.orphaned.as_ref().unwrap_or(&world.requests) }
 }
 
 fn call(world: &mut World, data: &[u8], is_finalized: bool) -> Vec<U256> {
@@ -130,12 +154,22 @@ fn call(world: &mut World, data: &[u8], is_finalized: bool) -> Vec<U256> {
         _ if is("root()") => U256::from_be_bytes(world.settled[0]),
         _ if is("paymentsHash()") => U256::from_be_bytes(world.settled[1]),
         _ if is("head()") => U256::from(world.head),
-        _ if is("tail()") => U256::from(if is_finalized { world.finalized } else { world.requests.len() }),
+        _ if is("tail()") => U256::from(requests(world, is_finalized).len()),
         _ if is("keys(uint32)") => {
             let sign_up = world.requests.iter().find(|it| (it.kind, it.from as usize) == (Kind::SignUp, argument()));
             sign_up.unwrap().key.to_string().parse().unwrap()
         }
-        _ => return vec![U256::from(world.requests[argument()].record()), U256::ZERO, U256::ZERO],
+        _ if is("accounts(uint32)") => {
+            return vec![
+                U256::from(1 + u8::from(world.strangers.contains(&(argument() as u32)))),
+                U256::ZERO,
+                U256::ZERO,
+            ];
+        }
+        _ => {
+            let record = requests(world, is_finalized).get(argument()).map_or(0, Operation::record);
+            return vec![U256::from(record), U256::ZERO, U256::ZERO];
+        }
     };
     vec![word]
 }

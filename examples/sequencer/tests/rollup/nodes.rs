@@ -1,0 +1,103 @@
+//! Nodes that lag, stall or limit their clients, and reorgs that pass finality.
+
+use super::*;
+use crate::fails_saying;
+
+pub fn a_node_that_is_behind_or_on_an_orphan_only_delays_it() {
+    let sandbox = Sandbox::new(100, 1);
+    sandbox.world().height = 10;
+    let Serving { mut process, api } = sandbox.serve("");
+    {
+        let mut world = sandbox.world();
+        world.orphaned = Some(vec![world.requests[0], request(Kind::Deposit, 1, 100)]);
+        world.requests.push(request(Kind::Deposit, 1, 1));
+        world.finalized = 2;
+    }
+    eventually("the deposit is served", || api.get("status")["requests"] == 2);
+    assert_eq!(api.balance(1), BALANCE + 1);
+
+    // The node goes back to before both requests.
+    let requests = {
+        let mut world = sandbox.world();
+        (world.height, world.finalized, world.orphaned) = (5, 0, None);
+        std::mem::take(&mut world.requests)
+    };
+    (0..2).for_each(|_| sandbox.wait_for_a_look());
+    assert_eq!((api.takes(&payment(1, 0, 1, 0)), process.0.try_wait().unwrap()), (1, None));
+    drop(process);
+    let (_process, says) = sandbox.start_logged("");
+    says("the Ethereum node is behind");
+    {
+        let mut world = sandbox.world();
+        (world.height, world.finalized, world.requests) = (10, 2, requests);
+    }
+    let api = Api { url: says("Listening on "), ..api };
+    assert_eq!(api.takes(&payment(1, 0, 1, 1)), 2);
+}
+
+/// A folder of the first release does not say which requests were compared already.
+pub fn a_start_goes_on_through_a_node_that_limits_it() {
+    let sandbox = Sandbox::new(100, 40);
+    drop(sandbox.serve(""));
+    sandbox.world().refuses_every = Some(1);
+    let reads = sandbox.world().request_reads;
+    drop(sandbox.serve(""));
+    assert_eq!(sandbox.world().request_reads, reads);
+
+    std::fs::remove_file(sandbox.path("chain.json")).unwrap();
+    sandbox.world().is_node_down = true;
+    let (_process, says) = sandbox.start_logged("");
+    says("HTTP status 502");
+    sandbox.world().is_node_down = false;
+    let api = Api { url: says("Listening on "), http: stand_ins::http() };
+    assert_eq!(api.takes(&payment(1, 0, 1, 0)), 2);
+    {
+        let mut world = sandbox.world();
+        world.requests.push(request(Kind::Deposit, 2, 1));
+        (world.finalized, world.refuses_every) = (41, Some(7));
+    }
+    eventually("the deposit is served", || api.balance(2) == BALANCE + 1);
+}
+
+/// A stranger gets account 2, with another key, or with a copy of the whole sign-up.
+pub fn an_index_that_has_changed_hands_is_never_paid() {
+    for key in [request(Kind::SignUp, 9, 0).key, request(Kind::SignUp, 2, 0).key] {
+        let sandbox = Sandbox::new(100, 2);
+        let Serving { process, api } = sandbox.serve("");
+        let (kept, dropped) = (payment(1, 0, 5, 0), payment(1, 2, 500, 1));
+        [kept, dropped].iter().for_each(|operation| _ = api.takes(operation));
+        drop(process);
+
+        sandbox.world().strangers.push(2);
+        sandbox.world().requests[1].key = key;
+        fails_saying(sandbox.run(""), "does not have request 1 as block 1 does");
+        rewind(&sandbox, 0);
+        for _ in 0..2 {
+            let Serving { process: _process, api } = sandbox.serve("");
+            assert_eq!((api.takes(&kept), api.post(&text(&dropped)).0, api.balance(2)), (1, 422, BALANCE));
+        }
+        sandbox.serve("").api.takes(&payment(1, 2, 499, 1));
+    }
+}
+
+/// The contract settles block 2 just after a rewind has taken it apart, and after another block has taken its number.
+pub fn blocks_that_are_settled_outlast_a_rewind() {
+    let sandbox = Sandbox::new(100, 2);
+    drop(sandbox.serve(""));
+    let (old, new) = (payment(1, 2, 5, 0), payment(2, 1, 7, 0));
+    assert_eq!(sandbox.serve("").api.takes(&old), 2);
+    drop(sandbox.serve(""));
+    let blocks = sandbox.blocks();
+    rewind(&sandbox, 1);
+    assert_eq!(sandbox.serve("").api.takes(&new), 2);
+
+    sandbox.settle(&blocks);
+    let _ = std::fs::remove_file(sandbox.path("sealed.json"));
+    let Serving { process, api } = sandbox.serve("");
+    assert_eq!((api.get("status")["settled_block"].as_u64(), api.takes(&old), api.takes(&new)), (Some(2), 2, 3));
+    assert_eq!((sandbox.blocks(), api.balance(1)), (blocks.clone(), BALANCE - 105 + 7));
+    drop(process);
+
+    fails_saying(rewinding(&sandbox, 1), "cannot be replaced");
+    assert_eq!(sandbox.blocks(), blocks);
+}
