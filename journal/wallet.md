@@ -2,6 +2,7 @@
 
 *2027-01-10.* No library signed on Jubjub with our hash, so nobody could use a rollup without writing Rust. Now there is [a TypeScript wallet](../wallet/README.md).
 It trusts its Ethereum node, and neither the sequencer nor the beacon node. Every file that it keeps can be found again, but for a random secret.
+[A later page](wallet-reads-the-chain.md) replaces its reading of events, and its wait for a transaction.
 
 ## Decisions
 

@@ -18,7 +18,7 @@ import { foundry } from "viem/chains";
 
 import { type Programs, REPOSITORY } from "./programs.js";
 
-const ANVIL = join(REPOSITORY, "examples/sequencer/chain/node_modules/.bin/anvil");
+export const ANVIL = join(REPOSITORY, "examples/sequencer/chain/node_modules/.bin/anvil");
 const GIFT = parseEther("100");
 /** A loaded machine can hold the node up for longer than viem's usual ten seconds. */
 const TIMEOUT_MS = 300_000;

@@ -2,7 +2,7 @@
 
 import { type ChildProcess, spawn } from "node:child_process";
 import { once } from "node:events";
-import { closeSync, openSync, readFileSync } from "node:fs";
+import { closeSync, openSync, readFileSync, statSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
@@ -13,6 +13,10 @@ export const WALLET_BIN = join(REPOSITORY, "wallet/dist/installed/bin");
 
 const POLL_MS = 50;
 const LAST_LINES = 15;
+
+export function isPresent(path: string): boolean {
+  return statSync(path, { throwIfNoEntry: false }) !== undefined;
+}
 
 export class Programs {
   private readonly running = new Map<string, ChildProcess>();
@@ -71,7 +75,7 @@ export class Programs {
     for (const name of [...this.running.keys()].reverse()) await this.stop(name);
   }
 
-  private lastLines(name: string): string {
+  lastLines(name: string): string {
     return this.log(name).split("\n").slice(-LAST_LINES).join("\n");
   }
 }

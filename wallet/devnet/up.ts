@@ -2,13 +2,13 @@
 // with the programs on the PATH.
 
 import { once } from "node:events";
-import { existsSync, mkdirSync, realpathSync, writeFileSync } from "node:fs";
+import { mkdirSync, realpathSync, writeFileSync } from "node:fs";
 import { delimiter, dirname, join, resolve } from "node:path";
 
 import { serveBeacon } from "./beacon.js";
 import { startChain } from "./chain.js";
 import { startOperator } from "./operator.js";
-import { Programs, WALLET_BIN } from "./programs.js";
+import { isPresent, Programs, WALLET_BIN } from "./programs.js";
 
 async function run(programs: Programs): Promise<void> {
   const { folder, signal } = programs;
@@ -38,11 +38,11 @@ function quoted(word: string): string {
 
 function folderOf(program: string): string {
   const files = (process.env.PATH ?? "").split(delimiter).map((folder) => join(folder, program));
-  return dirname(realpathSync(files.find(existsSync) ?? program));
+  return dirname(realpathSync(files.find(isPresent) ?? program));
 }
 
 const [name, ...others] = process.argv.slice(2);
-if (!name || others.length > 0 || existsSync(name)) {
+if (!name || others.length > 0 || isPresent(name)) {
   console.error("error: name one folder that does not exist yet. A rollup is not resumed, since its chain is not kept");
   process.exit(2);
 }

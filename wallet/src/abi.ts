@@ -9,10 +9,12 @@ export const ABI = parseAbi([
   "function claim(uint32 index, address to)",
   "function escape(uint32 index, uint256 keysHash, uint256 words, uint256[23] path)",
   "function refund(uint64 number)",
+  "function settleFrom((uint256 root, uint256 paymentsHash) start, uint64 batchId, uint256 newRoot, uint256 newPaymentsHash, uint32 payments, uint64 fees, uint256[] bridge, bytes openings, bytes proof)",
 
   "function accounts(uint32 index) view returns (address owner, uint64 owed, bool escaped)",
   "function keys(uint32 index) view returns (uint256 x)",
   "function queue(uint64 number) view returns (uint128 record, uint64 time, bool refunded)",
+  "function accountCount() view returns (uint32)",
   "function head() view returns (uint64)",
   "function tail() view returns (uint64)",
   "function frozen() view returns (bool)",

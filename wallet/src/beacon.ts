@@ -1,13 +1,12 @@
 // Blobs from a beacon node, or from an archive with the same API. Neither is trusted.
 
-import { commitmentToVersionedHash, type Hash, type Hex, hexToBytes } from "viem";
+import { type Hash, type Hex, hexToBytes } from "viem";
 import { z } from "zod";
 
+import { BLOB_BYTES, hashOf } from "./blobs.js";
 import { bigNumber } from "./json.js";
 import { Problem } from "./problem.js";
 import { Server } from "./server.js";
-
-const BLOB_BYTES = 131_072;
 
 const GENESIS = z.object({ data: z.object({ genesis_time: bigNumber }) });
 /** Newer nodes give a slot's length in milliseconds. */
@@ -27,17 +26,13 @@ export class Beacon {
     private readonly server: Server,
     private readonly genesisTime: bigint,
     private readonly slotMs: bigint,
-    private readonly commit: (blob: Uint8Array) => Promise<Uint8Array>,
   ) {}
 
   static async connect(url: URL): Promise<Beacon> {
     const server = new Server("the beacon node", url);
     const genesis = await server.get("/eth/v1/beacon/genesis", GENESIS);
     const spec = await server.get("/eth/v1/config/spec", SPEC);
-    // Only this command loads the native library, and Ethereum's trusted setup with it.
-    const { DasContextJs } = await import("@crate-crypto/node-eth-kzg");
-    const kzg = DasContextJs.create({ usePrecomp: false });
-    return new Beacon(server, genesis.data.genesis_time, spec.data, (blob) => kzg.asyncBlobToKzgCommitment(blob));
+    return new Beacon(server, genesis.data.genesis_time, spec.data);
   }
 
   /** The blobs that have these hashes, in this order, from the block with this time. */
@@ -46,17 +41,11 @@ export class Beacon {
     const query = [...new Set(hashes)].map((hash): [string, string] => ["versioned_hashes", hash]);
     const { data } = await this.server.get(`/eth/v1/beacon/blobs/${slot}`, BLOBS, query);
     const blobs = data.map((blob) => hexToBytes(blob as Hex));
-    const found = await Promise.all(blobs.map((blob) => this.hashOf(blob)));
+    const found = await Promise.all(blobs.map(hashOf));
     return hashes.map((hash) => {
       const blob = blobs[found.indexOf(hash)];
       if (!blob) throw new Problem(`the beacon node gives no blob with the hash ${hash} for slot ${slot}`);
       return blob;
     });
-  }
-
-  /** Bytes that are not field elements have none. */
-  private async hashOf(blob: Uint8Array): Promise<Hash | undefined> {
-    const commitment = await this.commit(blob).catch(() => undefined);
-    return commitment && commitmentToVersionedHash({ commitment, to: "hex" });
   }
 }

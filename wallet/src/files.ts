@@ -1,7 +1,7 @@
 // Reads secrets, and writes files so that a crash leaves the old contents or the new.
 
 import { randomUUID } from "node:crypto";
-import { link, open, rename, rm, writeFile } from "node:fs/promises";
+import { link, mkdir, open, readFile, rename, rm, writeFile } from "node:fs/promises";
 import { dirname } from "node:path";
 
 import { Problem } from "./problem.js";
@@ -10,6 +10,32 @@ export const PRIVATE = 0o600;
 export const ORDINARY = 0o666;
 
 type Contents = string | Uint8Array | AsyncIterable<string>;
+
+/** For `catch`. Only ENOENT shows that a file is absent, so any other failure stays one. */
+export function ifAbsent(error: NodeJS.ErrnoException): undefined {
+  if (error.code !== "ENOENT") throw error;
+  return undefined;
+}
+
+export function readIfPresent(path: string): Promise<Buffer | undefined> {
+  return readFile(path).catch(ifAbsent);
+}
+
+/** Makes the parents too. Node's own way never returns where a parent exists and refuses with ENOENT, as /proc does. */
+export async function makeFolder(path: string, mode: number): Promise<void> {
+  const make = () =>
+    mkdir(path, { mode }).then(
+      () => syncFolder(dirname(path)),
+      (error: NodeJS.ErrnoException) => {
+        if (error.code !== "EEXIST") throw error;
+      },
+    );
+  await make().catch(async (error: NodeJS.ErrnoException) => {
+    if (error.code !== "ENOENT" || dirname(path) === path) throw error;
+    await makeFolder(dirname(path), mode);
+    await make();
+  });
+}
 
 /** Reads 32 bytes in hex. An error calls the file `name`, and quotes neither its path nor its contents. */
 export async function readSecret(path: string, name: string): Promise<`0x${string}`> {
@@ -49,7 +75,7 @@ async function write(path: string, data: Contents, mode: number, publish: typeof
   await syncFolder(dirname(path));
 }
 
-export async function syncFolder(path: string): Promise<void> {
+async function syncFolder(path: string): Promise<void> {
   const folder = await open(path);
   await folder.sync().finally(() => folder.close());
 }

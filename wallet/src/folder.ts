@@ -1,20 +1,44 @@
 // What the wallet keeps for one owner in one rollup. All but a random secret can be found again.
 //
-//     key-N.secret        a random secret, if the signer gave none. It is never replaced
+//     key-N.secret        a random secret, if the signer gave none. It is never replaced, and the contract's x checks it
 //     key-N.json          that key's x, from before its sign-up is sent, and the index at which it was last seen
-//     account-I.json      the nonce after the last operation that the sequencer took
+//     account-I.json      the nonce after the last operation that the sequencer took and the user was told of
+//     transaction.json    the last transaction, from before it is sent
+//
+// The files of JSON have a checksum, unless they are older than that rule.
 
-import { existsSync } from "node:fs";
-import { mkdir, readdir, readFile } from "node:fs/promises";
-import { dirname, join, resolve } from "node:path";
+import { readdir, stat } from "node:fs/promises";
+import { join, resolve } from "node:path";
 import { type Address, toHex } from "viem";
 import { z } from "zod";
 
-import { createFile, PRIVATE, readSecret, replaceFile, syncFolder } from "./files.js";
-import { bigNumber, parseJson } from "./json.js";
+import { createFile, ifAbsent, makeFolder, PRIVATE, readIfPresent, readSecret, replaceFile } from "./files.js";
+import { bigNumber, hex, parseSealed, sealed } from "./json.js";
+import { type Key, keyOf } from "./keys.js";
+import { masked, Problem } from "./problem.js";
 
-const NOTE = z.object({ x: bigNumber, index: z.uint32().optional() });
+const NOTE = z.strictObject({ x: bigNumber, index: z.uint32().optional() });
 export type Note = z.infer<typeof NOTE>;
+const COUNT = z.strictObject({ nonce: z.uint32() });
+const SENT = z.strictObject({
+  nonce: z.int(),
+  data: hex,
+  value: bigNumber,
+  gas: bigNumber,
+  tip: bigNumber,
+  fee: bigNumber,
+  /** A block that was final before the first signature. */
+  after: bigNumber,
+  /** One for each bid. */
+  hashes: z.array(hex),
+  /** The last bid, unless the signer has sent it. */
+  raw: hex.optional(),
+  /** The chain had reached this block, so a node that is behind it knows too little of this account. */
+  seen: bigNumber.optional(),
+  /** What the user has been told. */
+  outcome: z.enum(["made", "not known to be made"]).optional(),
+});
+export type Sent = z.infer<typeof SENT>;
 
 export class Folder {
   private readonly path: string;
@@ -25,53 +49,67 @@ export class Folder {
 
   /** The highest, so that a key which was replaced after a leak is not used by mistake. */
   async lastKeyNumber(): Promise<number> {
-    const names = existsSync(this.path) ? await readdir(this.path) : [];
+    const names = (await readdir(this.path).catch(ifAbsent)) ?? [];
     return Math.max(0, ...names.map((name) => Number(/^key-(\d+)\.(json|secret)$/.exec(name)?.[1] ?? 0)));
   }
 
-  secretFile(keyNumber: number): string {
-    return join(this.path, `key-${keyNumber}.secret`);
-  }
-
-  async secret(keyNumber: number): Promise<bigint | undefined> {
+  async randomKey(keyNumber: number): Promise<Key | undefined> {
     const file = this.secretFile(keyNumber);
-    return existsSync(file) ? BigInt(await readSecret(file, file)) : undefined;
+    if (!(await stat(file).catch(ifAbsent))) return undefined;
+    const secret = BigInt(await readSecret(file, masked(file)));
+    try {
+      return keyOf(secret);
+    } catch {
+      throw new Problem(`${masked(file)} is damaged; restore it from your backup`);
+    }
   }
 
-  async saveSecret(keyNumber: number, secret: bigint): Promise<void> {
-    await this.create();
+  /** Gives the file's name, as a message may have it. */
+  async saveSecret(keyNumber: number, secret: bigint): Promise<string> {
+    await makeFolder(this.path, 0o700);
     await createFile(this.secretFile(keyNumber), `${toHex(secret, { size: 32 })}\n`, PRIVATE);
+    return masked(this.secretFile(keyNumber));
   }
 
   note(keyNumber: number): Promise<Note | undefined> {
-    return this.read(`key-${keyNumber}.json`, NOTE);
+    return this.read(`key-${keyNumber}.json`, NOTE, NOTE);
   }
 
-  saveNote(keyNumber: number, { x, index }: Note): Promise<void> {
-    return this.save(`key-${keyNumber}.json`, { x: toHex(x), index });
+  saveNote(keyNumber: number, note: Note): Promise<void> {
+    return this.save(`key-${keyNumber}.json`, note);
   }
 
   async nonce(index: number): Promise<number> {
-    return (await this.read(`account-${index}.json`, z.object({ nonce: z.uint32() })))?.nonce ?? 0;
+    return (await this.read(`account-${index}.json`, COUNT, COUNT))?.nonce ?? 0;
   }
 
   saveNonce(index: number, nonce: number): Promise<void> {
     return this.save(`account-${index}.json`, { nonce });
   }
 
-  private async read<T>(name: string, shape: z.ZodType<T>): Promise<T | undefined> {
+  sent(): Promise<Sent | undefined> {
+    return this.read("transaction.json", SENT);
+  }
+
+  saveSent(sent: Sent): Promise<void> {
+    return this.save("transaction.json", sent);
+  }
+
+  private secretFile(keyNumber: number): string {
+    return join(this.path, `key-${keyNumber}.secret`);
+  }
+
+  private async read<T>(name: string, shape: z.ZodType<T>, older?: z.ZodType<T>): Promise<T | undefined> {
     const file = join(this.path, name);
-    if (!existsSync(file)) return undefined;
-    return parseJson(await readFile(file, "utf8"), shape, `${file}, which you may delete,`);
+    const text = (await readIfPresent(file))?.toString();
+    // The name of a key's note is all that keeps the wallet from an earlier key, which may have leaked.
+    const keyNumber = /^key-(\d+)/.exec(name)?.[1];
+    const advice = `which you may delete${keyNumber ? ` if you then give --key-number ${keyNumber}` : ""}`;
+    return text === undefined ? undefined : parseSealed(text, shape, `${masked(file)}, ${advice},`, older);
   }
 
   private async save(name: string, value: object): Promise<void> {
-    await this.create();
-    await replaceFile(join(this.path, name), `${JSON.stringify(value)}\n`, PRIVATE);
-  }
-
-  private async create(): Promise<void> {
-    const first = await mkdir(this.path, { recursive: true, mode: 0o700 });
-    for (let made = this.path; first && made.startsWith(first); made = dirname(made)) await syncFolder(dirname(made));
+    await makeFolder(this.path, 0o700);
+    await replaceFile(join(this.path, name), sealed(value), PRIVATE);
   }
 }

@@ -1,7 +1,8 @@
 // A rollup key, and how it follows from its owner's Ethereum signature.
 
 import { jubjub } from "@noble/curves/misc.js";
-import { bytesToNumberBE } from "@noble/curves/utils.js";
+import { secp256k1 } from "@noble/curves/secp256k1.js";
+import { bytesToNumberBE, concatBytes, numberToBytesBE } from "@noble/curves/utils.js";
 import { sha512 } from "@noble/hashes/sha2.js";
 import { type Address, type Hex, hexToBytes, verifyTypedData } from "viem";
 
@@ -30,17 +31,32 @@ export interface TypedDataSigner {
 export class GuessableSignature extends Problem {}
 
 /**
- * Asks for a signature, and hashes all of it. Whoever sees that signature has the key.
+ * Asks for a signature, and hashes it in its usual form. Whoever sees that signature has the key.
  *
  * Some signers answer differently each time. So call this twice before a sign-up, and use a random secret if the keys differ.
  */
 export async function deriveKey(signer: TypedDataSigner, derivation: Derivation): Promise<Key> {
+  return (await deriveKeys(signer, derivation)).usual;
+}
+
+/**
+ * A signature has four forms: v is 27 or 28, or else 0 or 1, and s is low or high. `usual` is the key from the first of each.
+ * An account may have been opened with any form's, so `all` has the four keys, and first the one of the signer's own form.
+ */
+export async function deriveKeys(signer: TypedDataSigner, derivation: Derivation): Promise<{ usual: Key; all: Key[] }> {
   const request = requestOf(derivation);
   const signature = await signer.signTypedData(request);
   if (!(await verifyTypedData({ ...request, address: signer.address, signature }).catch(() => false))) {
     throw new GuessableSignature(`the signer's answer is no signature by ${signer.address}, so no key follows from it`);
   }
-  return keyOf(secretOf(hexToBytes(signature)));
+  const bytes = hexToBytes(signature);
+  const [r, s, v] = [bytes.subarray(0, 32), bytesToNumberBE(bytes.subarray(32, 64)), bytes[64] as number];
+  const { ORDER } = secp256k1.Point.Fn;
+  const [lowS, parity] = s > ORDER / 2n ? [ORDER - s, 1 - (v % 27)] : [s, v % 27];
+  const keyFrom = (s: bigint, v: number) => keyOf(secretOf(concatBytes(r, numberToBytesBE(s, 32), Uint8Array.of(v))));
+  const [own, usual] = [keyFrom(s, v), keyFrom(lowS, 27 + parity)];
+  const forms = [usual, keyFrom(lowS, parity), keyFrom(ORDER - lowS, 28 - parity), keyFrom(ORDER - lowS, 1 - parity)];
+  return { usual, all: [own, ...forms.filter(({ x }) => x !== own.x)] };
 }
 
 /** The secret must be from 1 to the subgroup's order less 1. */

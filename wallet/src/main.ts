@@ -4,7 +4,7 @@
 import { createRequire } from "node:module";
 import { text } from "node:stream/consumers";
 import { Command, Option } from "commander";
-import { BaseError, ContractFunctionRevertedError, HttpRequestError, TimeoutError } from "viem";
+import { BaseError } from "viem";
 
 import { REFUSALS } from "./abi.js";
 import { balance } from "./commands/balance.js";
@@ -13,7 +13,9 @@ import { fetchArchive } from "./commands/fetch.js";
 import { claim, deposit, exit, signUp } from "./commands/requests.js";
 import { pay, type Terms, withdraw } from "./commands/signed.js";
 import { parseAddress, parseAmount, parseCheckpoint, parseFee, parseRecipient, parseUrl, parseWhole } from "./input.js";
+import { refusalIn } from "./node.js";
 import { NONCE_BITS } from "./operation.js";
+import { masked, Problem } from "./problem.js";
 import { OPTIONS, openRollup, openWallet, type Settings, sequencerUrl } from "./settings.js";
 
 const { version } = createRequire(import.meta.url)("../../package.json") as { version: string };
@@ -22,7 +24,7 @@ const program = new Command("tutti-wallet")
   .description("Holds ether in a Tutti rollup. Amounts are in ether, such as 0.1")
   .version(version)
   .configureHelp({ showGlobalOptions: true })
-  .configureOutput({ outputError: (message, write) => write(message.replace(/[0-9a-f]{64}/gi, "…")) });
+  .configureOutput({ outputError: (message, write) => write(masked(message)) });
 for (const option of OPTIONS) program.addOption(option);
 const settings = () => program.opts<Settings>();
 const wallet = () => openWallet(settings());
@@ -114,14 +116,10 @@ await program.parseAsync().catch((error: unknown) => {
   process.exitCode = 1;
 });
 
-/** viem's whole message has the URL, which may hold a provider's token. */
+/** viem's whole message has the URL, which may hold a provider's token, and the system's has a path. */
 function describe(error: unknown): string {
-  if (!(error instanceof BaseError)) return error instanceof Error ? error.message : String(error);
-  const cause = error.walk((inner) => inner instanceof ContractFunctionRevertedError);
-  const name = cause instanceof ContractFunctionRevertedError ? cause.data?.errorName : undefined;
+  if (error instanceof Problem) return error.message;
+  const name = refusalIn(error)?.data?.errorName;
   if (name && name in REFUSALS) return REFUSALS[name as keyof typeof REFUSALS];
-  if (error.walk((inner) => inner instanceof HttpRequestError || inner instanceof TimeoutError)) {
-    return "the Ethereum node or the signer does not answer. If a transaction was on its way, run `tutti-wallet balance`";
-  }
-  return [error.shortMessage, error.details].filter(Boolean).join(" ");
+  return masked(error instanceof BaseError ? error.shortMessage : error instanceof Error ? error.message : `${error}`);
 }

@@ -1,57 +1,48 @@
-// Reads the rollup's contract through an Ethereum node, which the wallet trusts.
+// The rollup's contract, as it is in one block. Accounts and requests come from its state, which no node leaves out.
 
 import { setTimeout as sleep } from "node:timers/promises";
 import {
   type Address,
-  BaseError,
-  ContractFunctionRevertedError,
+  type ContractFunctionArgs,
+  type ContractFunctionName,
+  type ContractFunctionReturnType,
   ContractFunctionZeroDataError,
-  createPublicClient,
-  type GetContractReturnType,
-  getContract,
-  http,
-  type PublicClient,
-  zeroAddress,
 } from "viem";
 
 import { ABI } from "./abi.js";
+import { type Block, causeOf, Node, POLL_MS, refusalIn } from "./node.js";
 import { domainOf, type Kind, readRecord } from "./operation.js";
 import { Problem } from "./problem.js";
 
-const POLL_MS = 1000;
-/** Nodes limit the blocks and the events in one answer, each in its own words. So any refusal halves the range. */
-const EVENT_BLOCKS_MAX = 10_000n;
+/** The answer of a call that deploys nothing may have 24 KiB, and an entry of the queue takes 224 bytes of that. */
+export const ENTRIES_PER_CALL = 100;
+
+type View = ContractFunctionName<typeof ABI, "view">;
+type Value<Name extends View> = ContractFunctionReturnType<typeof ABI, "view", Name>;
 
 export interface Request {
   number: bigint;
   kind: Kind | undefined;
-  index: number;
   amount: bigint;
-  key: bigint;
 }
 
 export class Rollup {
-  readonly read: GetContractReturnType<typeof ABI, PublicClient>["read"];
-
   private constructor(
-    readonly node: PublicClient,
+    readonly node: Node,
     readonly chainId: number,
     readonly address: Address,
-  ) {
-    this.read = getContract({ abi: ABI, address, client: node }).read;
-  }
+  ) {}
 
   static async connect(url: URL, address: Address): Promise<Rollup> {
-    const node = createPublicClient({
-      transport: http(url.href),
-      cacheTime: 0,
-      ccipRead: false,
-      pollingInterval: POLL_MS,
+    const node = new Node(url);
+    const rollup = new Rollup(node, await node.patiently(() => node.client.getChainId()), address);
+    await rollup.read(async (state) => {
+      const domain = await state.get("domain").catch((error: unknown) => {
+        if (!refusalIn(error) && !causeOf(error, ContractFunctionZeroDataError)) throw error;
+      });
+      if (domain === rollup.domain) return;
+      throw new Problem(`chain ${rollup.chainId} has no rollup at ${address} ${state}; check --contract and --rpc`);
     });
-    const rollup = new Rollup(node, await node.getChainId(), address);
-    if ((await rollup.read.domain().catch(ifNoSuchFunction(undefined))) !== rollup.domain) {
-      throw new Problem(`chain ${rollup.chainId} has no rollup at ${address}; check --contract and --rpc`);
-    }
     return rollup;
   }
 
@@ -59,96 +50,93 @@ export class Rollup {
     return domainOf(this.chainId, this.address);
   }
 
+  /** If the node fails, the reading starts over in a newer block, so it must print nothing. */
+  read<T>(reading: (state: State) => Promise<T>, tag: "latest" | "finalized" = "latest"): Promise<T> {
+    return this.node.patiently(async () => reading(await this.state(tag)));
+  }
+
+  /** Reads each second until that finds something, however long the node fails. */
+  async watch<T>(reading: (state: State) => Promise<T | undefined>): Promise<T> {
+    for (; ; await sleep(POLL_MS)) {
+      const found = await this.node.patiently(async () => reading(await this.state("latest")), Infinity);
+      if (found !== undefined) return found;
+    }
+  }
+
+  async state(tag: "latest" | "finalized"): Promise<State> {
+    return new State(this.node, this.address, await this.node.head(tag));
+  }
+}
+
+export class State {
+  private readonly at;
+
+  constructor(
+    private readonly node: Node,
+    private readonly address: Address,
+    readonly block: Block,
+  ) {
+    this.at = { blockHash: block.hash };
+  }
+
+  /** What follows a statement that a node which lags would make untrue. */
+  toString(): string {
+    return `in block ${this.block.number}`;
+  }
+
+  get<Name extends View>(
+    functionName: Name,
+    ...args: (ContractFunctionArgs<typeof ABI, "view", Name> & unknown[]) | []
+  ) {
+    const call = { abi: ABI, address: this.address, functionName, args, ...this.at };
+    return this.node.client.readContract(call as never) as Promise<Value<Name>>;
+  }
+
+  async isDeployed(): Promise<boolean> {
+    const { address } = this;
+    return (await this.node.client.request({ method: "eth_getCode", params: [address, this.at] })).length > 2;
+  }
+
   async account(index: number): Promise<{ owner: Address; owed: bigint; escaped: boolean }> {
-    const [owner, owed, escaped] = await this.read.accounts([index]);
+    const [owner, owed, escaped] = await this.get("accounts", index);
     return { owner, owed, escaped };
   }
 
-  /** No reorg changes this owner. It is the zero address while the index has none. */
-  async finalOwner(index: number): Promise<Address> {
-    const account = this.read.accounts([index], { blockTag: "finalized" });
-    return account.then(([owner]) => owner, ifNoSuchFunction(zeroAddress));
+  /** How many transactions an Ethereum account has made. */
+  nonceOf(address: Address): Promise<number> {
+    return this.node.client.getTransactionCount({ address, ...this.at });
   }
 
-  async finalBlock(): Promise<bigint> {
-    return (await this.node.getBlock({ blockTag: "finalized" })).number;
+  weiOf(address: Address): Promise<bigint> {
+    return this.node.client.getBalance({ address, ...this.at });
   }
 
-  /** The requests that no batch has served, the oldest first. */
+  /** An account's requests that are neither served nor refunded, the oldest first. */
   async waitingRequests(index: number): Promise<Request[]> {
     const waiting = [];
-    for await (const request of this.requests(await this.read.head(), await this.node.getBlockNumber())) {
-      if (request.index === index) waiting.push(request);
+    const [head, tail] = [await this.get("head"), await this.get("tail")];
+    for await (const [number, [record, , isRefunded]] of this.entries("queue", Number(head), Number(tail))) {
+      const request = readRecord(record);
+      if (request.index === index && !isRefunded) waiting.push({ ...request, number: BigInt(number) });
     }
     return waiting;
   }
 
-  /** The requests from a number on, up to a block. With a key, only that key's sign-ups. */
-  async *requests(first: bigint, lastBlock: bigint, key?: bigint): AsyncGenerator<Request> {
-    const filter = { abi: ABI, address: this.address, eventName: "Requested", strict: true } as const;
-    const page = (range: Range) => this.node.getContractEvents({ ...filter, ...range, args: { key: key ?? null } });
-    for await (const { args } of this.eventsSince(first, lastBlock, page)) {
-      if (args.number >= first) yield { number: args.number, key: args.key, ...readRecord(args.record) };
-    }
-  }
-
-  /** The settlements up to a block. Those before the first request are left out: with no accounts, a batch is empty. */
-  settlements(lastBlock: bigint) {
-    const filter = { abi: ABI, address: this.address, eventName: "Settled", strict: true } as const;
-    return this.eventsSince(0n, lastBlock, (range) => this.node.getContractEvents({ ...filter, ...range }));
-  }
-
-  private async *eventsSince<T>(request: bigint, lastBlock: bigint, page: (range: Range) => Promise<T[]>) {
-    const [record, time] = await this.read.queue([request]);
-    if (record === 0n) return;
-    let fromBlock = await this.firstBlockSince(time, lastBlock);
-    let blocks = EVENT_BLOCKS_MAX;
-    while (fromBlock <= lastBlock) {
-      const toBlock = fromBlock + blocks > lastBlock ? lastBlock : fromBlock + blocks - 1n;
-      try {
-        yield* await page({ fromBlock, toBlock });
-        fromBlock = toBlock + 1n;
-      } catch (refusal) {
-        if (toBlock === fromBlock) throw refusal;
-        blocks = (toBlock - fromBlock + 1n) / 2n;
+  /** The entries of one of the contract's lists, from `first` to before `end`. */
+  async *entries<Name extends "keys" | "queue">(
+    functionName: Name,
+    first: number,
+    end: number,
+  ): AsyncGenerator<[number, Value<Name>]> {
+    for (let start = first; start < end; start += ENTRIES_PER_CALL) {
+      const places = Array.from({ length: Math.min(ENTRIES_PER_CALL, end - start) }, (_, offset) => start + offset);
+      const contracts = places.map((place) => ({ abi: ABI, address: this.address, functionName, args: [place] }));
+      const together = { contracts, deployless: true, allowFailure: false, batchSize: 0, ...this.at };
+      // A node may refuse a call that names no contract.
+      const values = (await this.node.once.multicall(together as never).catch(() => [])) as Value<Name>[];
+      for (const place of places) {
+        yield [place, values[place - start] ?? (await this.get(functionName, ...([place] as never as [])))];
       }
     }
   }
-
-  /** It is the one after `lastBlock` if all are earlier. */
-  private async firstBlockSince(time: bigint, lastBlock: bigint): Promise<bigint> {
-    const isEarlier = async (blockNumber: bigint) => (await this.node.getBlock({ blockNumber })).timestamp < time;
-    let [low, high] = [0n, lastBlock + 1n];
-    while (low < high) {
-      const middle = (low + high) / 2n;
-      // Nodes may drop old blocks (EIP-4444).
-      [low, high] = (await isEarlier(middle).catch(() => true)) ? [middle + 1n, high] : [low, middle];
-    }
-    // This one block shows that no refusal has misled the search.
-    if (low > 0n && !(await isEarlier(low - 1n).catch(() => false))) {
-      throw new Problem(
-        "the node does not give blocks as old as the rollup's requests; try again, or give another --rpc",
-      );
-    }
-    return low;
-  }
-}
-
-interface Range {
-  fromBlock: bigint;
-  toBlock: bigint;
-}
-
-export async function until(holds: () => Promise<boolean>): Promise<void> {
-  while (!(await holds())) await sleep(POLL_MS);
-}
-
-/** Handles the failure of a call to an address that has no contract, or another one. */
-function ifNoSuchFunction<T>(value: T): (error: unknown) => T {
-  const isThat = (cause: unknown) =>
-    cause instanceof ContractFunctionZeroDataError || cause instanceof ContractFunctionRevertedError;
-  return (error) => {
-    if (error instanceof BaseError && error.walk(isThat)) return value;
-    throw error;
-  };
 }

@@ -1,15 +1,15 @@
 // Calls to the sequencer and to a beacon node. Each may be repeated. No error has the URL, which may hold a token.
 
+import { unescape as unescapeUrl } from "node:querystring";
 import { setTimeout as sleep } from "node:timers/promises";
 import { z } from "zod";
 
 import { parseJson } from "./json.js";
-import { Problem } from "./problem.js";
+import { Problem, quoted } from "./problem.js";
 
 const TRIES_MAX = 4;
 const PAUSE_MS = 1000;
 const TIMEOUT_MS = 30_000;
-const REASON_CHARACTERS_MAX = 200;
 /** Too many requests, and a server that is busy or behind a proxy that cannot reach it. */
 const PASSING_STATUSES = [429, 502, 503, 504];
 
@@ -39,12 +39,14 @@ export class Server {
     return url;
   }
 
-  private async call<T>(url: URL, request: RequestInit, shape: z.ZodType<T>): Promise<T> {
+  private async call<T>(url: URL, request: Request, shape: z.ZodType<T>): Promise<T> {
     for (let tries = 1; ; tries++) {
       const answer = await exchange(url, request);
-      if (answer?.status === 200) return parseJson(answer.body, shape, `the answer of ${this.name}`);
-      if (tries === TRIES_MAX || (answer && !PASSING_STATUSES.includes(answer.status))) {
-        const outcome = answer ? `answers ${answer.status}${reasonIn(answer.body)}` : "does not answer";
+      if (answer.status === 200) return parseJson(answer.body, shape, `the answer of ${this.name}`);
+      if (tries === TRIES_MAX || (answer.status && !PASSING_STATUSES.includes(answer.status))) {
+        const outcome = answer.status
+          ? `answers ${answer.status}${reasonIn(answer.body)}`
+          : `does not answer (${answer.body})`;
         throw new Problem(`${this.name} ${outcome}`);
       }
       await sleep(PAUSE_MS * tries);
@@ -52,21 +54,28 @@ export class Server {
   }
 }
 
-async function exchange(url: URL, request: RequestInit): Promise<{ status: number; body: string } | undefined> {
+type Request = RequestInit & { headers: Record<string, string> };
+
+/** With no answer, the status is 0, and the body names the cause. */
+async function exchange(address: URL, request: Request): Promise<{ status: number; body: string }> {
+  // `fetch` refuses a URL that has a user or a password.
+  const url = Object.assign(new URL(address), { username: "", password: "" });
+  const user = Buffer.from(unescapeUrl(`${address.username}:${address.password}`)).toString("base64");
+  const headers = url.href === address.href ? request.headers : { ...request.headers, authorization: `Basic ${user}` };
   try {
-    const response = await fetch(url, { ...request, redirect: "manual", signal: AbortSignal.timeout(TIMEOUT_MS) });
+    const signal = AbortSignal.timeout(TIMEOUT_MS);
+    const response = await fetch(url, { ...request, headers, redirect: "manual", signal });
     return { status: response.status, body: await response.text() };
-  } catch {
-    return undefined;
+  } catch (error) {
+    const { name, cause } = error as Error & { cause?: NodeJS.ErrnoException };
+    return { status: 0, body: cause?.code ?? name };
   }
 }
 
-/** The words are a stranger's, so they are quoted, and cannot steer the terminal. */
 function reasonIn(body: string): string {
   try {
     const reason = REASON.parse(JSON.parse(body));
-    const words = "detail" in reason ? reason.detail : reason.message;
-    return `: "${words.slice(0, REASON_CHARACTERS_MAX).replace(/[^ -~]/g, "?")}"`;
+    return `: ${quoted("detail" in reason ? reason.detail : reason.message)}`;
   } catch {
     return "";
   }

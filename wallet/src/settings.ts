@@ -7,7 +7,7 @@ import { Option } from "commander";
 import { Folder } from "./folder.js";
 import { parseAddress, parseUrl, parseWhole } from "./input.js";
 import { INDEX_BITS } from "./operation.js";
-import { Owner } from "./owner.js";
+import { ownerOfKeyFile, ownerOfSigner } from "./owner.js";
 import { Problem } from "./problem.js";
 import { Rollup } from "./rollup.js";
 import { Wallet } from "./wallet.js";
@@ -40,9 +40,10 @@ export async function openWallet(settings: Settings): Promise<Wallet> {
   const number = keyNumber === undefined ? undefined : parseWhole(keyNumber, "--key-number", 32);
   const rollup = await openRollup(settings);
   const owner = signerUrl
-    ? await Owner.ofSigner(rollup, parseUrl(signerUrl, "--signer-url"))
-    : await Owner.ofKeyFile(rollup, demand(keyFile, "--key-file or --signer-url, or set TUTTI_KEY_FILE"));
+    ? await ownerOfSigner(parseUrl(signerUrl, "--signer-url"))
+    : await ownerOfKeyFile(demand(keyFile, "--key-file or --signer-url, or set TUTTI_KEY_FILE"));
   const folder = new Folder(dir || join(homedir(), ".tutti-wallet"), rollup.chainId, rollup.address, owner.address);
+  rollup.node.demand("latest", (await folder.sent())?.seen ?? 0n);
   return new Wallet(rollup, owner, folder, number ?? (await folder.lastKeyNumber()), named);
 }
 

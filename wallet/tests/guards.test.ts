@@ -4,14 +4,14 @@ import assert from "node:assert/strict";
 import { readFileSync, renameSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, it } from "node:test";
-import { type Hex, parseEther, parseGwei, toHex, zeroAddress } from "viem";
+import { secp256k1 } from "@noble/curves/secp256k1.js";
+import { type Hex, hashTypedData, hexToBytes, parseEther, parseGwei, toHex, zeroAddress } from "viem";
 
 import { SIGN_UP_FEE_GWEI } from "../devnet/operator.js";
 import { ABI } from "../src/abi.js";
 import { deriveKey, sign } from "../src/index.js";
-import { until } from "../src/rollup.js";
 import { ROLLUP, stage } from "./stage.js";
-import { PATIENT, Relay } from "./support.js";
+import { PATIENT, Relay, until } from "./support.js";
 
 const SIGN_UP_FEE = parseGwei(`${SIGN_UP_FEE_GWEI}`);
 
@@ -99,7 +99,7 @@ describe("the wallet", { concurrency: true }, () => {
     assert.equal(await as("alice").succeeds(`tutti-wallet sign-up 1; ${mendFolder}`), `1:${alice.address}`);
     sequencer.answer = () => spoilFolder() ?? [200, { block: 1 }];
     const output = await as("alice").succeeds("tutti-wallet withdraw 0.1 2>&1");
-    assert.match(output, /Give the next operation --nonce 1\.\nWithdrew 0.1 ether/);
+    assert.match(output, /^Withdrew 0.1 ether.*\n.*Give the next operation --nonce 1\.$/);
   });
 
   it("finds its account on another computer, and never signs up twice", PATIENT, async (test) => {
@@ -129,7 +129,9 @@ describe("the wallet", { concurrency: true }, () => {
 
   it("has gas to spare, for a queue that others have made dearer since the estimate", PATIENT, async (test) => {
     const { client, as } = await stage(test);
-    const hash = (await as("alice").succeeds("tutti-wallet sign-up 1 2>&1 | grep -o '0x[0-9a-f]\\{64\\}'")) as Hex;
+    const hash = (await as("alice").succeeds(
+      "tutti-wallet sign-up 1 2>&1 | grep -o '0x[0-9a-f]\\{64\\}' | uniq",
+    )) as Hex;
     const [{ gas }, { gasUsed }] = [
       await client.getTransaction({ hash }),
       await client.getTransactionReceipt({ hash }),
@@ -137,46 +139,60 @@ describe("the wallet", { concurrency: true }, () => {
     assert.ok(gas > gasUsed + 20_000n, `${gasUsed} of ${gas}`);
   });
 
-  it("keeps an archive's keys if the node has pruned events", PATIENT, async (test) => {
-    const { node, as } = await stage(test);
+  it("needs no event, and no block from before its own transaction", PATIENT, async (test) => {
+    const { client, contract, node, alice, as, freeze } = await stage(test);
     const fetch = `tutti-wallet fetch --beacon ${node.url} archive`;
     await as("alice").succeeds(`tutti-wallet sign-up 1 && ${fetch} && grep '"index":1' archive/keys.json`);
-    const before = await as("alice").succeeds("tail -v archive/*");
-    node.answer = ({ method }) => (method === "eth_getLogs" ? { result: [] } : undefined);
-    await as("alice").fails(fetch, /omits some of the contract's events/);
-    assert.equal(await as("alice").succeeds("tail -v archive/*"), before);
+    await as("alice").succeeds("tutti-wallet deposit 2");
+    const before = await as("alice").succeeds("cat archive/keys.json");
+    await client.mine({ blocks: 2, interval: 1 });
+    const oldestKept = await client.getBlockNumber();
+    node.answer = ({ method, params }) => {
+      if (method === "eth_getLogs") return { result: [] };
+      const isOld = method === "eth_getBlockByNumber" && Number(params?.[0]) < oldestKept;
+      return isOld ? { error: { code: 4444, message: "pruned history unavailable" } } : undefined;
+    };
+    assert.equal(await as("alice").succeeds(`rm -r archive; ${fetch} >&2; cat archive/keys.json`), before);
+    assert.match(await as("alice").succeeds("tutti-wallet balance --dir second"), /request 0: .*\n.*request 1: dep/);
+    await as("alice").fails("tutti-wallet sign-up 1 --dir third", new RegExp(`already, as 1:${alice.address}`));
+    await freeze();
+    assert.match(await as("alice").succeeds("tutti-wallet escape --refunds-only --dir fourth"), /is owed 3 ether/);
+    assert.equal((await contract.read.accounts([1]))[1], 3_000_000_000n);
   });
 
-  it("needs no block from long before the rollup's first request", PATIENT, async (test) => {
-    const { client, node, as } = await stage(test);
-    await client.mine({ blocks: 300, interval: 1 });
-    let oldestKept = await client.getBlockNumber();
-    await client.mine({ blocks: 2, interval: 1 });
-    node.answer = ({ method, params }) =>
-      method === "eth_getBlockByNumber" && Number(params?.[0]) < oldestKept
-        ? { error: { code: 4444, message: "pruned history unavailable" } }
-        : undefined;
+  it("reads a long queue in few calls, or one by one if the node demands that", PATIENT, async (test) => {
+    const { contract, node, alice, as } = await stage(test);
     await as("alice").succeeds("tutti-wallet sign-up 1");
-    assert.match(await as("alice").succeeds("tutti-wallet balance --dir elsewhere"), /Waiting +request 0/);
-
-    // With the request's own block gone, it cannot know that it has no account.
-    await client.mine({ blocks: 2, interval: 1 });
-    oldestKept = await client.getBlockNumber();
-    await as("alice").fails("tutti-wallet sign-up 1 --dir third", /does not give blocks as old/);
+    for (let nonce = 1; nonce <= 120; nonce++) {
+      await contract.write.deposit([1], { account: alice, nonce, gas: 200_000n, value: parseGwei(`${nonce}`) });
+    }
+    await until(async () => (await contract.read.tail()) === 121n);
+    const waiting = "tutti-wallet balance | grep Waiting";
+    let calls = 0;
+    node.answer = ({ method }) => void (method === "eth_call" && calls++);
+    const lines = await as("alice").succeeds(waiting);
+    assert.deepEqual([lines.split("\n").length, calls < 30], [121, true]);
+    assert.match(lines, /request 120: deposit of 0.00000012 ether$/);
+    node.answer = ({ method, params }) =>
+      method === "eth_call" && !Object.hasOwn(params?.[0] ?? {}, "to")
+        ? { error: { code: -32602, message: "a call needs a recipient" } }
+        : undefined;
+    assert.equal(await as("alice").succeeds(waiting), lines);
   });
 
   for (const flaw of ["differs", "is guessable"]) {
     it(`keeps a random secret in a private file if a signer's answer ${flaw}`, PATIENT, async (test) => {
       const { chain, client, contract, domain, sequencer, alice, as } = await stage(test);
       const signer = await Relay.start(chain.url);
-      let answers = 0;
+      const key = (await as("alice").succeeds("cat alice.key")) as Hex;
       signer.answer = async ({ method, params }) => {
         if (method === "eth_accounts") return { result: [alice.address] };
         if (method !== "eth_signTypedData_v4") return undefined;
-        const signature = await alice.signTypedData(JSON.parse(params?.[1] as string));
-        // Signers write the last byte as 27 or 28, or as 0 or 1.
-        const other = signature.slice(0, -2) + toHex(Number(`0x${signature.slice(-2)}`) - 27, { size: 1 }).slice(2);
-        return { result: flaw === "differs" ? [signature, other][answers++ % 2] : "0x" };
+        // Such a signer draws ECDSA's nonce at random.
+        const digest = hexToBytes(hashTypedData(JSON.parse(params?.[1] as string)));
+        const options = { prehash: false, extraEntropy: true, format: "recovered" } as const;
+        const [parity = 0, ...rs] = secp256k1.sign(digest, hexToBytes(key), options);
+        return { result: flaw === "differs" ? toHex(Uint8Array.of(...rs, 27 + parity)) : "0x" };
       };
       await client.impersonateAccount({ address: alice.address });
       const user = as("alice").with({ TUTTI_KEY_FILE: "", TUTTI_WALLET_SIGNER_URL: signer.url });
@@ -196,8 +212,6 @@ describe("the wallet", { concurrency: true }, () => {
   it("sends nothing on bad input, and repeats no secret", PATIENT, async (test) => {
     const { programs, client, node, alice, bob, as } = await stage(test);
     const key = readFileSync(join(programs.folder, "alice.key"), "utf8").trim();
-    const broken = await Relay.start(node.url);
-    broken.answer = () => Promise.reject(new Error());
     const withFile = (make: string) => `umask 77; ${make} > odd.key; tutti-wallet sign-up 1 --key-file odd.key`;
     const cases: [string, RegExp][] = [
       [`tutti-wallet sign-up ${key}`, /must be a number of ether/],
@@ -208,7 +222,8 @@ describe("the wallet", { concurrency: true }, () => {
       [withFile("printf %064d 0"), /no Ethereum key/],
       ["install -m 644 alice.key open.key; tutti-wallet sign-up 1 --key-file open.key", /chmod 600/],
       [`tutti-wallet sign-up 1 --contract ${bob.address}`, /has no rollup at/],
-      [`tutti-wallet sign-up 1 --rpc ${broken.url}/${key}`, /does not answer/],
+      [`tutti-wallet sign-up 1 --dir /proc/${key}`, /ENOENT.*mkdir/],
+      [`tutti-wallet fetch --beacon ${node.url} alice.key/${key}`, /ENOTDIR/],
       ["tutti-wallet withdraw 0", /would only cost the fee/],
       ["tutti-wallet escape --refunds-only", /not frozen/],
       ["tutti-wallet escape", /pipe in what/],

@@ -8,6 +8,7 @@ import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
 import { text } from "node:stream/consumers";
 import type { TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import { Programs, WALLET_BIN } from "../devnet/programs.js";
 import { serve } from "../devnet/serve.js";
@@ -17,6 +18,10 @@ export const PATIENT = { timeout: 900_000 };
 export const WEEK_SECONDS = 7 * 24 * 3600;
 
 export type Variables = Record<string, string>;
+
+export async function until(holds: () => Promise<boolean> | boolean): Promise<void> {
+  while (!(await holds())) await sleep(100, undefined, { ref: false });
+}
 
 /** A new folder. It and its programs go when the test ends. */
 export function programsOf(test: TestContext): Programs {
@@ -54,7 +59,8 @@ export class Shell {
     return stdout + stderr;
   }
 
-  private async run(script: string) {
+  /** `stop` kills the script, and its code is then null. */
+  async run(script: string, stop?: AbortSignal) {
     const { folder, signal } = this.programs;
     signal.throwIfAborted();
     const env = { PATH: `${WALLET_BIN}${delimiter}${process.env.PATH}`, HOME: folder, ...this.variables };
@@ -65,8 +71,10 @@ export class Shell {
       stdio: ["ignore", "pipe", "pipe"],
     });
     const kill = () => shell.pid && process.kill(-shell.pid, "SIGKILL");
-    signal.addEventListener("abort", kill);
-    shell.once("exit", () => signal.removeEventListener("abort", kill));
+    for (const cause of [signal, stop]) {
+      cause?.addEventListener("abort", kill);
+      shell.once("exit", () => cause?.removeEventListener("abort", kill));
+    }
     const [stdout, stderr] = await Promise.all([text(shell.stdout), text(shell.stderr), once(shell, "exit")]);
     signal.throwIfAborted();
     return { code: shell.exitCode, stdout, stderr };

@@ -10,6 +10,7 @@ import { startChain } from "../devnet/chain.js";
 import { startOperator } from "../devnet/operator.js";
 import { type Answer, serve } from "../devnet/serve.js";
 import { ABI } from "../src/abi.js";
+import { tryArchives } from "./archive.js";
 import { blocks } from "./page.js";
 import { PATIENT, programsOf, Relay, Shell, WEEK_SECONDS } from "./support.js";
 
@@ -20,7 +21,10 @@ it("gives everyone their ether after the worst day", PATIENT, async (test) => {
   const chain = await startChain(programs, 0);
   const { client } = chain;
   const operatorsView = await Relay.start(chain.url);
-  const { contract: address, sequencer } = await startOperator(programs, chain, operatorsView.url);
+  const { contract: address, sequencer } = await startOperator(programs, chain, {
+    sequencer: operatorsView.url,
+    settler: chain.url,
+  });
   const { read } = getContract({ abi: ABI, address, client });
   const etherOf = (address: Address) => client.getBalance({ address });
   const owedTo = async (index: number) => parseGwei(`${(await read.accounts([index]))[1]}`);
@@ -87,8 +91,11 @@ it("gives everyone their ether after the worst day", PATIENT, async (test) => {
   });
   await stranger.fails(`tutti-wallet fetch --beacon ${liar} archive`, /(no blob with the hash.*){2}missing: 2\./s);
   const kept = Number(await stranger.succeeds("ls archive/*.blobs | wc -l"));
-  await stranger.succeeds(`tutti-wallet fetch --beacon ${beacon} archive`);
+  const end = await stranger.succeeds(`tutti-wallet fetch --beacon ${beacon} archive`);
   assert.equal(Number(await stranger.succeeds("ls archive/*.blobs | wc -l")), kept + 2);
+  await stranger.succeeds("cp -r archive whole");
+  const archivesAreTried = tryArchives(stranger.with({ TUTTI_BEACON: beacon }), chain, end);
+  archivesAreTried.catch(() => {});
 
   // An earlier state needs only the one batch that followed it.
   const fetchAfter = `tutti-wallet fetch --beacon ${beacon} --after`;
@@ -135,4 +142,5 @@ it("gives everyone their ether after the worst day", PATIENT, async (test) => {
     }),
   );
   assert.equal(await etherOf(address), 0n);
+  await archivesAreTried;
 });

@@ -4,8 +4,8 @@ import { z } from "zod";
 
 import { ether } from "../input.js";
 import { bigNumber, parseJson } from "../json.js";
-import type { Call } from "../owner.js";
 import { Problem, tell } from "../problem.js";
+import { type Call, send } from "../sending.js";
 import type { Wallet } from "../wallet.js";
 
 const PATH_LENGTH = 23;
@@ -28,24 +28,30 @@ export function parsePath(text: string): Path {
 
 /** It skips what is done already, so it can be run again. Anyone may do this for any account. */
 export async function escapeAndRefund(wallet: Wallet, path: Path | undefined): Promise<void> {
-  const { rollup, owner } = wallet;
-  if (!(await rollup.read.frozen())) {
-    throw new Problem("the rollup is not frozen. Run `tutti-wallet exit`: it freezes if that waits for 7 days");
-  }
+  const { rollup } = wallet;
+  await rollup.read(async (state) => {
+    if (!(await state.get("frozen"))) {
+      throw new Problem(
+        `the rollup is not frozen ${state}. Run \`tutti-wallet exit\`: it freezes if that waits for 7 days`,
+      );
+    }
+    if (path && path.root !== (await state.get("root"))) {
+      throw new Problem("the path is from another state than the contract's last; fetch and rebuild again");
+    }
+  });
   const index = path?.index ?? (await wallet.account());
-  if (path && path.root !== (await rollup.read.root())) {
-    throw new Problem("the path is from another state than the contract's last; fetch and rebuild again");
+  const account = () => rollup.read((state) => state.account(index));
+  if (path && path.balance > 0n && !(await account()).escaped) {
+    const call = { functionName: "escape", args: [index, path.keys_hash, path.words, path.path] } as unknown as Call;
+    await send(wallet, call, {
+      event: "Escaped",
+      report: ({ args }) => tell(`The balance of ${ether(args.amount)} has escaped.`),
+    });
   }
-  if (path && path.balance > 0n && !(await rollup.account(index)).escaped) {
-    const call = { functionName: "escape", args: [index, path.keys_hash, path.words, path.path] };
-    const { args } = await owner.send(call as unknown as Call, "Escaped");
-    tell(`The balance of ${ether(args.amount)} has escaped.`);
+  for (const { number, kind, amount } of await rollup.read((state) => state.waitingRequests(index))) {
+    if (amount === 0n) continue;
+    const report = () => tell(`The ${kind} of ${ether(amount)} is refunded.`);
+    await send(wallet, { functionName: "refund", args: [number] }, { event: "Refunded", report });
   }
-  for (const { number, kind, amount } of await rollup.waitingRequests(index)) {
-    const [, , isRefunded] = await rollup.read.queue([number]);
-    if (amount === 0n || isRefunded) continue;
-    await owner.send({ functionName: "refund", args: [number] }, "Refunded");
-    tell(`The ${kind} of ${ether(amount)} is refunded.`);
-  }
-  console.log(`Account ${index} is owed ${ether((await rollup.account(index)).owed)}, which its owner can claim.`);
+  console.log(`Account ${index} is owed ${ether((await account()).owed)}, which its owner can claim.`);
 }

@@ -1,41 +1,40 @@
 // `sign-up`, `deposit` and `exit`, which go through the contract's queue, and `claim`.
 
-import type { Address, Hash } from "viem";
-import { parseEventLogs, TransactionReceiptNotFoundError } from "viem";
+import type { Address } from "viem";
 
-import { ABI, REFUSALS } from "../abi.js";
-import type { Note } from "../folder.js";
+import { REFUSALS } from "../abi.js";
 import { ether } from "../input.js";
 import { readRecord } from "../operation.js";
-import type { Call } from "../owner.js";
 import { Problem, tell } from "../problem.js";
-import { type Rollup, until } from "../rollup.js";
+import type { State } from "../rollup.js";
+import { type Call, type Steps, send } from "../sending.js";
 import type { Wallet } from "../wallet.js";
 
 export async function signUp(wallet: Wallet, amount: bigint, wait: boolean): Promise<void> {
-  const { rollup, owner, folder, keyNumber } = wallet;
-  const refuseIfFound = async (note: Note | undefined) => {
-    const index = note && (await wallet.find(note));
-    if (index === undefined) return;
+  const { rollup, folder, keyNumber } = wallet;
+  const refuseIfFound = async (state: State, xs: bigint[], lastSeen?: number) => {
+    const found = await wallet.find(state, xs, lastSeen);
+    if (!found) return;
+    await wallet.remember(found);
     throw new Problem(
-      `you have signed up already, as ${wallet.recipient(index)}. Add to that account with ` +
+      `you have signed up already, as ${wallet.recipient(found.index)}. Add to that account with ` +
         `\`tutti-wallet deposit\`, or open another with --key-number ${keyNumber + 1}`,
     );
   };
-  await refuseIfFound(await folder.note(keyNumber));
-  const { x } = await wallet.lastingKey();
-  const fee = await rollup.read.signUpFee();
-  const call: Call = { functionName: "signUp", args: [x], gwei: amount + fee };
-  // In this order, an earlier sign-up is either in the pool for the rehearsal, or in a block for the search.
-  await owner.rehearse(call);
-  await refuseIfFound({ x });
-  await folder.saveNote(keyNumber, { x });
-  tell(`Signing up with ${ether(amount)}, and a fee of ${ether(fee)}.`);
-  const { index } = await request(wallet, call, wait);
-  // The account is open, and the earlier note is enough to find it.
-  await folder.saveNote(keyNumber, { x, index }).catch(({ code }: NodeJS.ErrnoException) => {
-    tell(`Cannot save the account's index in --dir: ${code}.`);
+  const note = await folder.note(keyNumber);
+  if (note) await rollup.read((state) => refuseIfFound(state, [note.x], note.index));
+  const { usual, all } = await wallet.lastingKeys();
+  const { x } = usual;
+  const xs = [...all, ...(note ? [note] : [])].map((key) => key.x);
+  const fee = await rollup.read((state) => state.get("signUpFee"));
+  const { index } = await request(wallet, { functionName: "signUp", args: [x], gwei: amount + fee }, wait, {
+    check: (state) => refuseIfFound(state, xs),
+    async prepare() {
+      await folder.saveNote(keyNumber, { x });
+      tell(`Signing up with ${ether(amount)}, and a fee of ${ether(fee)}.`);
+    },
   });
+  await wallet.remember({ x, index });
   console.log(wallet.recipient(index));
 }
 
@@ -53,40 +52,43 @@ export async function exit(wallet: Wallet, wait: boolean): Promise<void> {
 }
 
 export async function claim(wallet: Wallet, to: Address | undefined, wait: boolean): Promise<void> {
-  const { rollup, owner } = wallet;
   const index = await wallet.account();
-  await until(async () => {
-    const isFrozen = await rollup.read.frozen();
-    if ((await rollup.account(index)).owed > 0n) return true;
-    if (isFrozen) throw new Problem(`nothing is owed to account ${index}, and ${REFUSALS.Frozen}`);
-    if (!wait) throw new Problem(`nothing is owed to account ${index}; --wait waits for a withdrawal to be settled`);
-    return false;
+  const isOwed = async (state: State, mayWait: boolean) => {
+    const isFrozen = await state.get("frozen");
+    if ((await state.account(index)).owed > 0n) return true;
+    const nothing = `nothing is owed to account ${index} ${state}`;
+    if (isFrozen) throw new Problem(`${nothing}, and ${REFUSALS.Frozen}`);
+    if (!mayWait) throw new Problem(`${nothing}; --wait waits for a withdrawal to be settled`);
+    return undefined;
+  };
+  if (wait) await wallet.rollup.watch((state) => isOwed(state, true));
+  const call: Call = { functionName: "claim", args: [index, to ?? wallet.owner.address] };
+  await send(wallet, call, {
+    event: "Claimed",
+    check: async (state) => void (await isOwed(state, false)),
+    report: ({ args }) => console.log(`Paid ${ether(args.amount)} to ${args.to}.`),
   });
-  const { args } = await owner.send({ functionName: "claim", args: [index, to ?? owner.address] }, "Claimed");
-  console.log(`Paid ${ether(args.amount)} to ${args.to}.`);
 }
 
-async function request({ rollup, owner }: Wallet, call: Call, wait: boolean): Promise<{ index: number }> {
-  const { args, transactionHash } = await owner.send(call, "Requested");
-  tell("The request is queued. The sequencer takes it once its block is final, in about a quarter of an hour.");
-  return readRecord(wait ? await served(rollup, transactionHash) : args.record);
-}
-
-/** Waits until a batch has served a transaction's request, and gives its record. Until then, a reorg may change that. */
-async function served(rollup: Rollup, hash: Hash): Promise<bigint> {
-  let record = 0n;
-  await until(async () => {
-    const [isFrozen, head] = [await rollup.read.frozen(), await rollup.read.head()];
-    const receipt = await rollup.node.getTransactionReceipt({ hash }).catch((error: unknown) => {
-      if (!(error instanceof TransactionReceiptNotFoundError)) throw error;
-    });
-    if (receipt?.status === "reverted") throw new Problem("after a reorg the transaction reverted, and cost only gas");
-    const [event] = parseEventLogs({ abi: ABI, eventName: "Requested", logs: receipt?.logs ?? [] });
-    record = event?.args.record ?? 0n;
-    if (event && event.args.number < head) return true;
-    if (isFrozen) throw new Problem(`no batch served the request, and ${REFUSALS.Frozen}`);
+/** Gives the request's record. Until a batch has served that, a reorg may change it. */
+async function request(
+  wallet: Wallet,
+  call: Call,
+  wait: boolean,
+  first?: Pick<Steps<"Requested">, "check" | "prepare">,
+) {
+  const isServed = async (state: State, { args }: { args: { number: bigint } }) => {
+    if (args.number < (await state.get("head"))) return true;
+    if (await state.get("frozen")) throw new Problem(`no batch served the request, and ${REFUSALS.Frozen}`);
     return false;
+  };
+  const { args } = await send(wallet, call, {
+    ...first,
+    event: "Requested",
+    report: () =>
+      tell("The request is queued. The sequencer takes it once its block is final, in about a quarter of an hour."),
+    until: wait ? isServed : undefined,
   });
-  tell("A batch has served it.");
-  return record;
+  if (wait) tell("A batch has served it.");
+  return readRecord(args.record);
 }

@@ -21,33 +21,45 @@ export interface Terms {
 type Intent = { kind: "payment"; to: number; amount: bigint } | { kind: "withdrawal"; amount: bigint };
 
 export async function pay(wallet: Wallet, url: URL, to: Recipient, amount: bigint, terms: Terms): Promise<void> {
-  const owner = await wallet.rollup.finalOwner(to.index);
-  if (owner === zeroAddress) {
-    throw new Problem(`account ${to.index} has no owner in the finalized block; after a sign-up, wait for finality`);
-  }
-  if (owner !== to.owner) {
-    throw new Problem(`${to.owner} does not own account ${to.index}; ask for the recipient's INDEX:OWNER again`);
-  }
-  const promise = await submit(wallet, url, { kind: "payment", to: to.index, amount }, terms);
-  console.log(`Paid ${ether(amount)} to ${to.index}:${to.owner}, ${promise}.`);
+  // No reorg changes the owner in the finalized block.
+  await wallet.rollup.read(async (state) => {
+    const owner = (await state.isDeployed()) ? (await state.account(to.index)).owner : zeroAddress;
+    if (owner === zeroAddress) {
+      throw new Problem(
+        `account ${to.index} has no owner in the finalized block, ${state.block.number}; after a sign-up, wait for finality`,
+      );
+    }
+    if (owner !== to.owner) {
+      throw new Problem(`${to.owner} does not own account ${to.index}; ask for the recipient's INDEX:OWNER again`);
+    }
+  }, "finalized");
+  const result = (promise: string) => `Paid ${ether(amount)} to ${to.index}:${to.owner}, ${promise}.`;
+  await submit(wallet, url, { kind: "payment", to: to.index, amount }, terms, result);
 }
 
 export async function withdraw(wallet: Wallet, url: URL, amount: bigint, terms: Terms): Promise<void> {
   if (amount === 0n && terms.nonce === undefined) throw new Problem("a withdrawal of nothing would only cost the fee");
-  const promise = await submit(wallet, url, { kind: "withdrawal", amount }, terms);
-  console.log(`Withdrew ${ether(amount)}, ${promise}. Once that is settled, claim it.`);
+  const result = (promise: string) => `Withdrew ${ether(amount)}, ${promise}. Once that is settled, claim it.`;
+  await submit(wallet, url, { kind: "withdrawal", amount }, terms, result);
 }
 
 /** A signature stays valid whatever the sequencer answers, so all that can be checked is checked before it is made. */
-async function submit(wallet: Wallet, url: URL, intent: Intent, terms: Terms): Promise<string> {
+async function submit(
+  wallet: Wallet,
+  url: URL,
+  intent: Intent,
+  terms: Terms,
+  result: (promise: string) => string,
+): Promise<void> {
   const { rollup, folder } = wallet;
-  if (await rollup.read.frozen()) throw new Problem(REFUSALS.Frozen);
+  if (await rollup.read((state) => state.get("frozen"))) throw new Problem(REFUSALS.Frozen);
   const from = await wallet.account();
-  const key = await wallet.key();
-  if (key.x !== (await rollup.read.keys([from]))) {
+  const x = await rollup.read((state) => state.get("keys", from));
+  const key = (await wallet.keys()).all.find((key) => key.x === x);
+  if (!key) {
     throw new Problem(
       `key number ${wallet.keyNumber} is not the key of account ${from}; check --key-number and --dir. ` +
-        "If the key is lost, `tutti-wallet exit` needs none",
+        "If the key is lost, or its file is damaged, `tutti-wallet exit` needs none",
     );
   }
   const sequencer = await Sequencer.connect(url, rollup);
@@ -70,11 +82,16 @@ async function submit(wallet: Wallet, url: URL, intent: Intent, terms: Terms): P
   const block = await sequencer.submit(operation).catch((error: Error) => {
     throw new Problem(`${error.message}. The ${intent.kind} may still take effect, until another uses nonce ${nonce}`);
   });
+  // Until the count is saved, a repeat meets the disagreement above. So it is saved only once the result is out.
+  const line = result(`with a fee of ${ether(feeGwei)} and nonce ${nonce}, in the sequencer's block ${block}`);
+  const isPrinted = await new Promise((done) => {
+    process.stdout.once("error", () => {}).write(`${line}\n`, (error) => done(!error));
+  });
+  if (!isPrinted) return tell(`${line} Give the next operation --nonce ${nonce + 1}.`);
   // The operation is made, and a failure now would invite a second.
   await folder.saveNonce(from, nonce + 1).catch(({ code }: NodeJS.ErrnoException) => {
     tell(`Cannot save the wallet's count in --dir: ${code}. Give the next operation --nonce ${nonce + 1}.`);
   });
-  return `with a fee of ${ether(feeGwei)} and nonce ${nonce}, in the sequencer's block ${block}`;
 }
 
 /** A later nonce can be settled only after this one is, so the advice needs no balance, which the sequencer could make up. */
