@@ -32,7 +32,7 @@ pub enum FileError {
     NoDomain(PathBuf),
     #[error(
         "{} is for another contract or chain; check --chain-id and --contract, or leave them out. If its first batch was \
-         given the wrong ones, `tutti rollup rewind` takes it back to the empty tree, which suits any contract", .0.display()
+         given the wrong ones, `tutti rollup rewind` takes it back to before that batch, where it suits any contract", .0.display()
     )]
     OtherDomain(PathBuf),
     #[error("there is no account {0}, since the tree has room for 2^{DEPTH}")]

@@ -32,6 +32,8 @@ const GENESIS: &str = "genesis";
 const DRAFT: &str = "unsealed";
 /// The folder there for the records of a rebuild that has not passed its checks yet.
 const TRIAL: &str = "unchecked";
+/// The file there that has, twice, the checkpoint at which the last rebuild ended. A chain has settled the batches up to it.
+const SETTLED: &str = "settled";
 /// The extension of the note that a batch with the same end had another start.
 const CUT: &str = "cut";
 
@@ -42,7 +44,7 @@ pub enum Target {
     Checkpoint(CheckpointWords),
     /// To before this many of the latest batches. Empty ones change nothing, and do not count.
     Back(usize),
-    /// To the genesis, which is the oldest checkpoint unless the log has been pruned.
+    /// To the end of the batches that a rebuild has applied, or else to the genesis, unless the log has been pruned.
     Oldest,
 }
 
@@ -227,6 +229,23 @@ impl UndoLog {
         let _ = fs::remove_file(self.folder.join(GENESIS));
     }
 
+    /// Durably notes that the batches up to `end` are settled.
+    pub(crate) fn note_settled(&self, end: CheckpointWords) -> Result<(), FileError> {
+        create_folder(&self.folder)?;
+        replace(&self.folder.join(SETTLED), [end; 2].as_flattened().as_flattened())
+    }
+
+    /// The first of these checkpoints that a rebuild has passed.
+    pub(crate) fn last_settled(&self, among: &[CheckpointWords]) -> Result<Option<CheckpointWords>, FileError> {
+        let path = self.folder.join(SETTLED);
+        let settled = match checkpoints_in(path.clone())? {
+            Some([end, again]) if end == again => HashSet::<_>::from_iter(self.lineage(end)?),
+            Some(_) => return Err(FileError::DamagedUndo(path)),
+            None => return Ok(None),
+        };
+        Ok(among.iter().copied().find(|checkpoint| settled.contains(checkpoint)))
+    }
+
     /// Writes payments to a draft as they come, if any do. The caller must hold the state's file.
     pub(crate) fn draft_payments<R: Packable>(
         &self,
@@ -262,8 +281,11 @@ impl UndoLog {
         let target = match target {
             Target::Checkpoint(checkpoint) => checkpoint,
             Target::Back(count) => *here.get(count).ok_or(FileError::TooFarBack { batches })?,
-            Target::Oldest if here[batches][1] == Word::default() => here[batches],
-            Target::Oldest => return Err(FileError::GenesisPruned),
+            Target::Oldest => match self.last_settled(&here)? {
+                Some(settled) => settled,
+                None if here[batches][1] == Word::default() => here[batches],
+                None => return Err(FileError::GenesisPruned),
+            },
         };
         let Route { back, forward } = self.route(here[0], target)?;
         let mut overlay = Overlay::new(state);

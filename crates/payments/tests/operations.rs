@@ -329,6 +329,34 @@ fn a_state_that_began_with_the_wrong_contract_takes_another_once_it_is_rewound()
 }
 
 #[test]
+fn a_rewind_with_no_target_undoes_no_batch_that_a_rebuild_has_applied() {
+    let folder = Folder::new();
+    let ends = [(0..2, "1"), (2..4, "2")].map(|(part, out)| end_of(&folder.pack(&story()[part], out)));
+    let (rebuilt, blobs) = (folder.path("rebuilt"), ["1.blobs", "2.blobs"].map(|name| folder.path(name)));
+    rebuild_rollup(&rebuilt, &blobs, ends[1]).unwrap();
+    let pack =
+        |domain, operation| folder.pack_json("rebuilt", Some(domain), &RollupRules::to_json_line(operation), "3");
+    let story = story();
+    pack(9, &story[4]).unwrap();
+    assert!(pack(DOMAIN, &story[5]).unwrap_err().contains("`tutti rollup rewind`"));
+    assert_eq!(rewind_file(&rebuilt, Target::Oldest).unwrap(), ends[1]);
+    pack(DOMAIN, &story[4]).unwrap();
+
+    // After a reorg, the batches before the undone one are still settled.
+    rewind_file(&rebuilt, Target::Back(2)).unwrap();
+    pack(DOMAIN, &story[2]).unwrap();
+    assert_eq!(rewind_file(&rebuilt, Target::Oldest).unwrap(), ends[0]);
+}
+
+#[test]
+fn a_request_whose_number_skips_2_to_the_32_is_refused() {
+    let line = RollupRules::to_json_line(&story()[0]);
+    assert!(line.contains(r#""number":0"#));
+    let line = line.replace(r#""number":0"#, r#""number":4294967296"#);
+    assert!(Folder::new().pack_json("state", Some(DOMAIN), &line, "batch").unwrap_err().contains("4294967296"));
+}
+
+#[test]
 fn an_operation_has_just_the_fields_of_its_kind() {
     let parse = |json: &str| parse_operations::<RollupRules>(json.as_bytes()).map_err(|error| error.to_string());
     assert_eq!(

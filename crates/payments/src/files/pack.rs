@@ -16,7 +16,8 @@ use crate::operations::parse_batch;
 use crate::pipe::Arrivals;
 use crate::state::check_before_saving;
 use crate::{
-    Blobs, FileError, Invalid, PackError, Packable, Packer, Packing, Sealed, State, StateFile, UndoLog, batch,
+    Blobs, FileError, Invalid, PackError, Packable, Packer, Packing, RollupRules, Sealed, State, StateFile, UndoLog,
+    batch,
 };
 
 /// From so many payments on, the state's save starts before the seal. If the batch then cannot be written, the file keeps
@@ -98,10 +99,14 @@ pub fn pack_rollup(
     let state_file = StateFile::lock(state)?;
     let files = PackFiles { state: state_file.path(), genesis: None, payments: operations, out };
     let rollup = open_rollup(files.state)?;
+    // Neither the empty tree nor a rebuilt one has anything of a domain in it.
+    let is_rebuilt = || UndoLog::of_rules::<RollupRules>(files.state).last_settled(&[rollup.checkpoint_words()]);
     let is_unbound = rollup.domain() == NO_DOMAIN || rollup.checkpoint() == State::empty(NO_DOMAIN).checkpoint();
     let domain = match (rollup.domain(), domain) {
         (NO_DOMAIN, None) => return Err(FileError::NoDomain(state.into())),
-        (its, Some(domain)) if its != domain && !is_unbound => return Err(FileError::OtherDomain(state.into())),
+        (its, Some(domain)) if its != domain && !is_unbound && is_rebuilt()?.is_none() => {
+            return Err(FileError::OtherDomain(state.into()));
+        }
         (its, domain) => domain.unwrap_or(its),
     };
     pack(rollup.with_domain(domain), files, Packing { blobs: true, ..packing }, admit)

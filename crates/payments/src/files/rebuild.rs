@@ -63,7 +63,8 @@ fn rebuild<R: Packable<Field = Fr>>(
     batches: &[PathBuf],
     ends_at: Option<CheckpointWords>,
 ) -> Result<CheckpointWords, FileError> {
-    UndoLog::of_rules::<R>(state).all_or_none(|log| {
+    let log = UndoLog::of_rules::<R>(state);
+    log.all_or_none(|log| {
         let mut listed = HashMap::new();
         for path in batches {
             let keys = match listed.entry(folder_of(path)) {
@@ -81,6 +82,9 @@ fn rebuild<R: Packable<Field = Fr>>(
             _ => Ok(()),
         }
     })?;
+    if ends_at.is_some() || !batches.is_empty() {
+        log.note_settled(rebuilt.checkpoint_words())?;
+    }
     rebuilt.write(state)?;
     Ok(rebuilt.checkpoint_words())
 }

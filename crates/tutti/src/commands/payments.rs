@@ -192,6 +192,9 @@ pub struct Rewind {
     /// Ask no cluster, and go to where the proof in this receipt ended, as after a restore has lost that proof
     #[arg(long, value_name = "RECEIPT_FILE", conflicts_with_all = ["to", "back"])]
     receipt: Option<PathBuf>,
+    /// Ask no cluster, and go to this checkpoint, such as the contract's
+    #[arg(long, value_name = "ROOT,PAYMENTS_HASH", value_parser = checkpoint, conflicts_with_all = ["to", "back", "receipt"])]
+    ends_at: Option<CheckpointWords>,
     /// Ask no cluster, and undo this many batches. Empty ones do not count
     #[arg(long, value_name = "COUNT")]
     back: Option<usize>,
@@ -213,7 +216,10 @@ impl Rewind {
                 let receipt = Receipt::read(path).with_context(|| format!("cannot use {}", path.display()))?;
                 Target::Checkpoint(end_in(&receipt.public_inputs)?)
             }
-            (None, None, None) => self.last_proof_once_idle(&state).await?,
+            (None, None, None) => match self.ends_at {
+                Some(end) => Target::Checkpoint(end),
+                None => self.last_proof_once_idle(&state).await?,
+            },
         };
         let Rewound { checkpoint, kept, abandoned } = state.rewind(target)?;
         if !kept.is_empty() {
@@ -233,10 +239,16 @@ impl Rewind {
     /// A batch that is still in the queue may yet become the last proof.
     async fn last_proof_once_idle(&self, state: &StateFile) -> Result<Target> {
         let client = self.connection.client(PATIENTLY)?;
-        let last = client.status().await?.last_accepted;
-        if last > 0 {
+        let mut awaited = 0;
+        while let last = client.status().await?.last_accepted
+            && last > awaited
+        {
             let _spinner = progress::spinner(&format!("Waiting for the outcome of batch {last}"));
-            client.at_least(last).follow(last - 1).wait().await?;
+            let client = client.at_least(last);
+            while client.outcomes_after(last - 1).await?.is_empty() {
+                client.follow(last - 1).wait().await?;
+            }
+            awaited = last;
         }
         let proof = client.last_proof().await?;
         ensure_nothing_lost_after(&client, proof.as_ref().map_or(0, |proof| proof.batch_id)).await?;
@@ -272,7 +284,10 @@ async fn ensure_queue_is_for(state: &StateFile, client: &Client) -> Result<()> {
             );
         }
     }
-    eprintln!("The queue has no proof, so the state goes back to its genesis.");
+    eprintln!(
+        "The queue has no proof, so the state goes back to its genesis, or to where `rebuild` ended. If later batches are \
+         settled, give --ends-at."
+    );
     Ok(())
 }
 

@@ -1,7 +1,10 @@
 //! A state of payments can always reach the end of its last proof, whatever is rewound, pruned or restored.
 
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 
+use axum::http::{HeaderMap, Uri};
 use rustix::process::Signal;
 
 use crate::support::*;
@@ -76,4 +79,32 @@ async fn a_prune_leaves_the_way_forward_to_the_last_proof() {
     let cluster = Cluster::start_in(dir, "").await;
     fails_saying(&mut payments(&cluster, "rewind"), "no longer goes back to the genesis");
     assert!(state(&cluster) == proven);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_rewind_waits_for_a_batch_that_outlasts_its_long_polls() {
+    let cluster = Cluster::start(&format!("{PAYMENTS} {ALWAYS_ADMIT}")).await;
+    cluster.prove(1).await;
+    cluster.hold([cluster.generate(2)]).await;
+    let packed = state(&cluster);
+
+    // A gateway that has each long poll time out at once.
+    let (polls, upstream) = (Arc::new(AtomicU32::new(0)), cluster.url().trim_end_matches('/').to_owned());
+    let (counted, http) = (polls.clone(), reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap());
+    let pass_on = async move |uri: Uri, headers: HeaderMap| {
+        let path = uri.to_string();
+        let (path, wait) = path.split_once("&wait=").unwrap_or((&path, ""));
+        counted.fetch_add((!wait.is_empty()).into(), SeqCst);
+        let answer = http.get(format!("{upstream}{path}")).headers(headers).send().await.unwrap();
+        (answer.status(), answer.headers().clone(), answer.bytes().await.unwrap())
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("--url http://{} --token-file credentials/token", listener.local_addr().unwrap());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(pass_on)).into_future());
+
+    let mut rewind = Running(payments(&cluster, &format!("rewind {url}")).spawn().unwrap());
+    eventually("a second poll", async || polls.load(SeqCst) >= 2 || rewind.0.try_wait().unwrap().is_some()).await;
+    cluster.signal_workers(Signal::CONT);
+    eventually("the rewind's end", async || rewind.0.try_wait().unwrap().is_some()).await;
+    assert!(rewind.0.wait().unwrap().success() && state(&cluster) == packed);
 }

@@ -21,7 +21,7 @@ const KINDS: [(Kind, &str, &[&str]); 5] = [
 #[serde(deny_unknown_fields)]
 struct Json {
     kind: String,
-    number: Option<Number<u64>>,
+    number: Option<Number<u32>>,
     from: Number<u32>,
     to: Option<Number<u32>>,
     amount: Option<Number<u64>>,
@@ -63,7 +63,7 @@ pub(super) fn read<'de, D: Deserializer<'de>>(json: D) -> Result<Operation, D::E
         to,
         amount: amount.map_or(WHOLE_BALANCE, |amount| amount.0),
         fee: fee.unwrap_or_default().0,
-        nonce: number.map_or(nonce.unwrap_or_default().0, |number| number.0 as u32),
+        nonce: number.or(nonce).unwrap_or_default().0,
         key: key.map(|key| key.0).unwrap_or_default(),
         signature: signature.map(Into::into).unwrap_or_default(),
     })
