@@ -9,8 +9,10 @@ use std::path::Path;
 
 use tutti_files::{entries, exists};
 
+use super::authority::Authority;
+use super::certificate::Certificate;
 use super::error::Error;
-use super::files::lock;
+use super::files::{lock, read_if_sound};
 use super::{rotation, tokens};
 
 /// All that a folder of credentials has at its top.
@@ -19,6 +21,7 @@ const PARTS: [&str; 7] = ["authority", "coordinator", "ledger", "worker", "worke
 const UNFINISHED: &str = ".tutti-unfinished";
 /// The same folder once they are whole, while its parts move into place.
 const FINISHED: &str = ".tutti-finished";
+const PUBLIC_AUTHORITY: &str = include_str!("public-authority.pem");
 
 /// What [`create`] did.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,7 +41,7 @@ pub fn create(dir: &Path) -> Result<Created, Error> {
     if !exists(&finished)? {
         for part in PARTS {
             if holds_anything(&dir.join(part)).map_err(cannot_write)? {
-                return Ok(Created::Kept);
+                return refuse_public(dir).map(|()| Created::Kept);
             }
         }
         if exists(&unfinished)? {
@@ -50,6 +53,22 @@ pub fn create(dir: &Path) -> Result<Created, Error> {
     }
     move_into_place(&finished, dir).map_err(cannot_write)?;
     Ok(Created::New)
+}
+
+/// The project's history has a whole set of credentials, which a checkout's folder may still hold.
+fn refuse_public(dir: &Path) -> Result<(), Error> {
+    let public = Certificate::parse_all(PUBLIC_AUTHORITY).expect("it is a certificate");
+    for file in Authority::Nodes.trust_files().iter().map(|file| dir.join(file)) {
+        let trusted = read_if_sound(&file, Certificate::parse_all)?.unwrap_or_default();
+        if trusted.iter().any(|authority| authority.der == public[0].der) {
+            return Err(Error::Refused(format!(
+                "the credentials in {} are in Tutti's own history, so anyone has their keys and their token; move that \
+                 folder away, and run this again",
+                dir.display()
+            )));
+        }
+    }
+    Ok(())
 }
 
 fn move_into_place(finished: &Path, dir: &Path) -> io::Result<()> {
@@ -83,7 +102,7 @@ mod tests {
     use std::path::PathBuf;
 
     use super::*;
-    use crate::credentials::{Authority, Tokens, admin_token, coordinator, workers};
+    use crate::credentials::{Tokens, admin_token, coordinator, workers};
 
     /// Every file under `dir`, by its path from there.
     fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -161,6 +180,14 @@ mod tests {
         let before = contents(dir.path());
         assert!(create(dir.path()).unwrap_err().to_string().contains("has another `authority`"));
         assert!(contents(dir.path()) == before);
+    }
+
+    #[test]
+    fn the_credentials_that_were_once_published_are_not_kept() {
+        let dir = tempfile::tempdir().unwrap();
+        create(dir.path()).unwrap();
+        fs::write(dir.path().join("worker/ca.pem"), PUBLIC_AUTHORITY).unwrap();
+        assert!(create(dir.path()).unwrap_err().to_string().contains("anyone has their keys"));
     }
 
     #[test]
