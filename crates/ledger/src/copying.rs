@@ -383,7 +383,11 @@ impl Store for Bounded {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
-        within(CALL_MAX, self.0.list(prefix)).await
+        self.0.list_within(prefix, CALL_MAX).await
+    }
+
+    async fn list_within(&self, prefix: &str, silence_max: Duration) -> Result<Vec<String>, Fault> {
+        self.0.list_within(prefix, silence_max.min(CALL_MAX)).await
     }
 
     async fn delete(&self, name: &str) -> Result<(), Fault> {

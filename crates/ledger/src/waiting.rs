@@ -61,8 +61,7 @@ impl<T> Signal<T> {
 
 /// The call's result, or a fault if the call takes longer than `limit`.
 pub async fn within<T, E: From<Fault>>(limit: Duration, call: impl Future<Output = Result<T, E>>) -> Result<T, E> {
-    let silence = |_| Err(Fault::Down(format!("it has not answered in {} s", limit.as_secs_f32())).into());
-    timeout(limit, call).await.unwrap_or_else(silence)
+    timeout(limit, call).await.unwrap_or_else(|_| Err(Fault::silent_for(limit).into()))
 }
 
 /// The first success of three tries, or else the last failure. One lost call should not fail a task that makes several.

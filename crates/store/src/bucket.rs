@@ -1,12 +1,14 @@
 //! Objects in a bucket of S3, or of any store that honours `If-None-Match: *`.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::TryStreamExt;
+use futures::StreamExt;
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
+use tokio::time::timeout;
 
 use crate::{Fault, Store};
 
@@ -60,10 +62,18 @@ impl Store for Bucket {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
-        let listing = self.client.list(Some(&self.path(prefix))).try_collect::<Vec<_>>();
-        let found = listing.await.map_err(|error| down(&error, prefix))?;
-        let below = found.iter().filter_map(|object| object.location.prefix_match(&self.prefix));
-        let mut names = Vec::from_iter(below.map(|parts| Path::from_iter(parts).to_string()));
+        self.list_within(prefix, Duration::MAX).await
+    }
+
+    /// A bucket gives a listing a page at a time, and each page has the whole limit.
+    async fn list_within(&self, prefix: &str, silence_max: Duration) -> Result<Vec<String>, Fault> {
+        let (mut listing, mut names) = (self.client.list(Some(&self.path(prefix))), Vec::new());
+        while let Some(found) =
+            timeout(silence_max, listing.next()).await.map_err(|_| Fault::silent_for(silence_max))?
+        {
+            let location = found.map_err(|error| down(&error, prefix))?.location;
+            names.extend(location.prefix_match(&self.prefix).map(|parts| Path::from_iter(parts).to_string()));
+        }
         // A console makes an empty object for a folder, and `object_store` drops the slash that ends its name.
         names.retain(|name| name.len() > prefix.len());
         names.sort();

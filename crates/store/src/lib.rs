@@ -22,9 +22,12 @@ mod place;
 mod race;
 pub mod remote;
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
 pub use self::bucket::Bucket;
 pub use self::folder::{Folder, Space};
@@ -52,6 +55,10 @@ pub trait Store: Send + Sync {
     async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault>;
     /// The whole name of every object at any depth under `prefix`, in order. The prefix is empty, or ends in `/`.
     async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault>;
+    /// The same, but it fails once the store has been silent for `silence_max`. A listing that goes on may take longer.
+    async fn list_within(&self, prefix: &str, silence_max: Duration) -> Result<Vec<String>, Fault> {
+        timeout(silence_max, self.list(prefix)).await.map_err(|_| Fault::silent_for(silence_max))?
+    }
     /// Deletes the object, if there is one. A power cut may bring it back.
     async fn delete(&self, name: &str) -> Result<(), Fault>;
 }
@@ -91,4 +98,11 @@ pub enum Fault {
     /// The name is taken, but the object cannot be read.
     #[error("an object cannot be read")]
     Damaged,
+}
+
+impl Fault {
+    /// The fault of a store that has not answered for so long.
+    pub fn silent_for(time: Duration) -> Self {
+        Fault::Down(format!("it has not answered in {} s", time.as_secs_f32()))
+    }
 }

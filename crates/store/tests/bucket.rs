@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use object_store::aws::AmazonS3Builder;
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{ClientOptions, RetryConfig};
 use tutti_store::{Bucket, Fault, Store};
 use tutti_testing::Seaweed;
@@ -70,4 +72,17 @@ fn a_mistyped_place_is_refused() {
         let error = tutti_store::open(place, |_| Err("no client is made")).err().unwrap().to_string();
         assert!(error.contains("s3://BUCKET/PREFIX") && !error.contains("password"), "{error}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_is_timed_by_its_silences_and_not_by_its_length() {
+    let pause = Duration::from_secs(1);
+    let slow =
+        ThrottledStore::new(InMemory::new(), ThrottleConfig { wait_list_per_entry: pause, ..Default::default() });
+    let bucket = Bucket::new(Arc::new(slow), "".into());
+    for number in 0..10 {
+        bucket.put(&format!("packs/{number}"), Bytes::new()).await.unwrap();
+    }
+    assert_eq!(bucket.list_within("packs/", 2 * pause).await.unwrap().len(), 10);
+    assert_eq!(bucket.list_within("packs/", pause / 2).await, Err(Fault::silent_for(pause / 2)));
 }

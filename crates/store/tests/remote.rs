@@ -161,3 +161,14 @@ async fn nodes_that_are_one_step_of_a_rotation_apart_reach_each_other() {
         }
     }
 }
+
+#[tokio::test]
+async fn a_caller_that_follows_its_credentials_outlasts_a_whole_rotation() {
+    let dir = new_credentials();
+    let follower = Tls::follow(dir.path()).unwrap();
+    rotation::begin(dir.path(), rotation::DAYS_DEFAULT).unwrap();
+    rotation::switch(dir.path()).unwrap();
+    rotation::finish(dir.path()).unwrap();
+    let server = server("127.0.0.1:0", tls(&dir));
+    Remote::new(server.address, follower).call("hello".into()).await.unwrap();
+}

@@ -1,9 +1,11 @@
 //! A backup is one more copy, which ends at an attested entry and names that entry.
 
 use std::collections::BTreeSet;
+use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tokio::time::sleep;
 use tutti_store::Store;
 
@@ -11,19 +13,22 @@ use super::reach::{attested, identify, label};
 use crate::abandoned::backup_end;
 use crate::body;
 use crate::chain::Chain;
-use crate::copies::Copies;
+use crate::copies::{ARCHIVE, Copies};
 use crate::copying::{Bounded, Check, Copying, Filled};
 use crate::entry::Mark;
 use crate::error::{Error, Result};
-use crate::layout::{self, BACKUP_END, LABEL};
+use crate::layout::{self, BACKUP_END, LABEL, MIRROR_NUMBER, Position};
 use crate::log::Log;
 use crate::object::{self, encode};
 use crate::pack::Pack;
-use crate::survey::Survey;
+use crate::quorum::MirrorSet;
+use crate::survey::{Shown, Survey};
 use crate::view::View;
-use crate::waiting::RETRY_PAUSE;
+use crate::waiting::{PATIENCE, RETRY_PAUSE, within};
 
 const BACKUP: &str = "the backup";
+/// An object that is written to the backup, and looked for in the archive.
+const PROBE: &str = "backup-probe";
 /// How often a backup looks again for the `Note` that attests the log's last change.
 const LOOKS_MAX: usize = 10;
 /// How often it begins again because a batch that it was copying has been published.
@@ -32,7 +37,7 @@ const ROUNDS_MAX: usize = 100;
 /// Brings `out` up to the ledger's last attested entry, and reads all that `out` had before.
 pub async fn backup(copies: &Copies, out: Arc<dyn Store>) -> Result<View> {
     let copies = copies.of_ledger(identify(copies).await?.ledger);
-    advance(&copies, &Log::new(copies.sources(), None), &out, Check::Contents).await
+    advance(&copies, &Log::new(copies.sources(), None), &out, None).await
 }
 
 /// Keeps `out` up with the ledger, and tells the result of each round.
@@ -49,23 +54,29 @@ pub async fn follow(
         }
         sleep(every).await;
     };
-    let (log, mut check) = (Log::new(copies.sources(), None), Check::Contents);
+    let (log, mut whole_at) = (Log::new(copies.sources(), None), None);
     loop {
-        let result = advance(&copies, &log, &out, check).await;
-        check = if result.is_ok() { Check::Names } else { check };
+        let result = advance(&copies, &log, &out, whole_at).await;
+        whole_at = result.as_ref().map_or(whole_at, |view| Some(view.chain.head()));
         told(result.as_ref());
         sleep(every).await;
     }
 }
 
-async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, check: Check) -> Result<View> {
+/// Succeeds only if `out` is whole, and the copies have just shown that it lacks no confirmed change. `whole_at` is where
+/// it ended when that last held.
+async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, whole_at: Option<Mark>) -> Result<View> {
+    let check = if whole_at.is_some() { Check::Names } else { Check::Contents };
     let out: Arc<dyn Store> = Arc::new(Bounded(out.clone()));
     // The backup's end is read first, since another backup to the same place may be moving it.
     let end = backup_end(&*out).await.map_err(|fault| Error::from(fault).of(BACKUP))?;
-    let (mut survey, mut chain) = settled_end(copies, log).await?;
+    let (mut survey, mut chain, is_current) = settled_end(copies, log, end).await?;
+    if end.is_none() {
+        refuse_own_copy(copies, &*out).await.map_err(|error| error.of(BACKUP))?;
+    }
     refuse_stranger(&survey, &chain, &*out, end).await.map_err(|error| error.of(BACKUP))?;
-    if check == Check::Names && end == Some(chain.head()) {
-        return Ok(View::offline(chain, survey.sources, None));
+    if [end, whole_at] == [Some(chain.head()); 2] {
+        return is_current.map(|()| View::offline(chain, survey.sources, None));
     }
     // Each round must be quicker than the last, or batches are published faster than their bodies are copied.
     let (mut bodies, mut copied) = (Ok(()), BTreeSet::new());
@@ -76,7 +87,7 @@ async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, check: Check)
         if !matches!(bodies, Err(Error::BodyLost { .. })) {
             break;
         }
-        let (later_survey, later) = settled_end(copies, log).await?;
+        let (later_survey, later, _) = settled_end(copies, log, end).await?;
         if later.head() == chain.head() {
             break;
         }
@@ -85,15 +96,16 @@ async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, check: Check)
     if !matches!(bodies, Err(Error::BodyLost { .. })) {
         bodies.clone().map_err(|error| error.of(BACKUP))?;
     }
-    let packs =
-        copy(&Copying::new(&chain, &survey.sources, out), check, end).await.map_err(|error| error.of(BACKUP))?;
+    let packs = copy(&Copying::new(&chain, &survey.sources, out), check, end.min(whole_at))
+        .await
+        .map_err(|error| error.of(BACKUP))?;
     packs.map_err(|lost| Error::Refused(format!("the backup is not whole, since {lost}")))?;
     bodies
         .map_err(|_| Error::Refused("the backup lacks the body of a waiting batch, which no copy could give. If the cluster was killed, name its mirrors too".into()))?;
-    Ok(View::offline(chain, survey.sources, None))
+    is_current.map(|()| View::offline(chain, survey.sources, None))
 }
 
-/// Copies the entries, given the backup's earlier `end`. The inner result names old entries that no copy has.
+/// Copies the entries, given the `end` up to which the backup is whole. The inner result names old entries that no copy has.
 async fn copy(copying: &Copying<'_>, check: Check, end: Option<Mark>) -> Result<Result<()>> {
     copying.last_pack(check).await?;
     let may_lack_more = check == Check::Contents || end < copying.chain.base_mark();
@@ -110,9 +122,21 @@ async fn copy(copying: &Copying<'_>, check: Check, end: Option<Mark>) -> Result<
 }
 
 /// The attested chain, once it has every change that the copies showed at first, or once nobody seems to attest those.
-async fn settled_end(copies: &Copies, log: &Log) -> Result<(Survey, Arc<Chain>)> {
+/// The inner result says why that chain may lack a confirmed change.
+async fn settled_end(copies: &Copies, log: &Log, end: Option<Mark>) -> Result<(Survey, Arc<Chain>, Result<()>)> {
     let (mut survey, mut chain) = attested(copies, log).await?;
-    let changed = survey.last_change().map(|mark| mark.position);
+    // An earlier backup may have heard mirrors that are silent now. Its end was confirmed, if the copies have that entry.
+    if let Some(end) = end.filter(|end| end.position > chain.position()) {
+        match survey.sources.trace(end, slice::from_ref(&chain), &survey.entries()).await {
+            Ok(longer) if longer.has(chain.head()) == Some(true) => {
+                log.take(longer.clone(), &survey.sources).await?;
+                chain = longer;
+            }
+            _ => check_is_heard(&survey, &chain)?,
+        }
+    }
+    let damaged = survey.archive.iter().flat_map(|archive| archive.damaged.iter().copied()).max();
+    let changed = survey.last_change().map(|mark| mark.position).max(damaged);
     for _ in 0..LOOKS_MAX {
         if Some(chain.position()) >= changed {
             break;
@@ -120,17 +144,58 @@ async fn settled_end(copies: &Copies, log: &Log) -> Result<(Survey, Arc<Chain>)>
         sleep(2 * RETRY_PAUSE).await;
         (survey, chain) = attested(copies, log).await?;
     }
-    if Some(chain.position()) < changed {
-        tracing::warn!(
-            "the log's last change is left out, since nothing shows it to be confirmed; name the mirrors too"
-        );
-    }
+    let left_out = changed.filter(|&changed| changed > chain.position());
+    let is_current = check_is_heard(&survey, &chain).and_then(|()| match left_out {
+        Some(change) if chain.tip.needs.is_met_by(may_hold(&survey, change)) => Err(Error::Refused(
+            "the backup lacks the log's last change, which only the mirrors can show to be confirmed. Name them too, with \
+             --coordinators, or with --data-dir if they are stopped"
+                .into(),
+        )),
+        _ => Ok(()),
+    });
     // Nobody else packs this log in memory.
     while let Some(base) = Pack::due(&chain, copies.pack_entries).and_then(|pack| pack.tip) {
         log.pack_to(base.clone());
         chain = chain.packed_to(base);
     }
-    Ok((survey, chain))
+    Ok((survey, chain, is_current))
+}
+
+/// Fails unless a group that has every confirmed entry has answered, and has come as far as the chain. The chain itself may
+/// be only a memory.
+fn check_is_heard(survey: &Survey, chain: &Chain) -> Result<()> {
+    let has_come = |shown: &Shown| shown.loose.last() >= Some(&chain.position());
+    let mirrors = survey.mirrors.iter().filter(|(_, shown)| has_come(shown)).map(|(&number, _)| number);
+    match &survey.archive {
+        _ if chain.tip.needs.is_met_by(mirrors.collect()) => Ok(()),
+        Ok(archive) if has_come(archive) => Ok(()),
+        Ok(_) => Err(Error::Unavailable(format!(
+            "it lacks the entry {}, and so do most mirrors, or they are silent",
+            chain.position()
+        ))
+        .of(ARCHIVE)),
+        Err(error) => Err(error.clone()),
+    }
+}
+
+/// The mirrors that have something in this slot, or have not been heard.
+fn may_hold(survey: &Survey, slot: Position) -> MirrorSet {
+    let lacking = survey.mirrors.iter().filter(|(_, shown)| !shown.loose.contains(&slot)).map(|(&number, _)| number);
+    MirrorSet::from_iter(lacking).others()
+}
+
+/// Refuses the archive and the mirrors, however they are spelled.
+async fn refuse_own_copy(copies: &Copies, out: &dyn Store) -> Result<()> {
+    if out.get(LABEL).await?.is_none() {
+        return Ok(());
+    }
+    out.put(PROBE, Bytes::new()).await?;
+    let in_archive = within(PATIENCE, copies.archive.get(PROBE)).await;
+    out.delete(PROBE).await?;
+    if in_archive?.is_some() || out.get(MIRROR_NUMBER).await?.is_some() {
+        return Err(Error::Refused("--out is one of the ledger's own copies; give another place".into()));
+    }
+    Ok(())
 }
 
 /// Labels an empty place, and refuses one that holds anything but a part of this chain.

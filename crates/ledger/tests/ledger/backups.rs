@@ -259,3 +259,100 @@ async fn a_slow_backup_catches_up_with_batches_that_keep_being_published() {
         restored.body(queue, id).await.unwrap();
     }
 }
+
+/// Follows the ledger while `meanwhile` runs. That gets the number of rounds so far, and whether the last one succeeded.
+async fn follow_while(copies: &Copies, out: &Arc<Disk>, meanwhile: impl AsyncFnOnce(&Cell<(u32, bool)>)) {
+    let rounds = Cell::new((0, false));
+    let told = |view: Result<&View, &Error>| rounds.set((rounds.get().0 + 1, view.is_ok()));
+    let following = async { admin::follow(copies, out.clone(), Duration::from_secs(1), told).await };
+    tokio::select! { biased; () = meanwhile(&rounds) => {}, () = following => {} }
+}
+
+/// Whether a round that begins after now, and the one after it, both end so.
+async fn next_rounds_succeed(rounds: &Cell<(u32, bool)>) -> [bool; 2] {
+    let (began, mut results) = (rounds.get().0, [false; 2]);
+    for (round, result) in (began + 2..).zip(&mut results) {
+        until("a round", async || rounds.get().0 >= round).await;
+        *result = rounds.get().1;
+    }
+    results
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_that_hears_neither_the_archive_nor_most_mirrors_is_not_current() {
+    for silent_mirrors in [3, 2] {
+        let (rig, term) = Rig::led(3).await;
+        prove(&term, 1..=2).await;
+        rig.whole().await;
+        follow_while(&rig.copies(), &Arc::default(), async |rounds| {
+            assert_eq!(next_rounds_succeed(rounds).await, [true; 2]);
+            rig.archive.fail();
+            assert_eq!(next_rounds_succeed(rounds).await, [true; 2]);
+            (0..silent_mirrors).for_each(|number| rig.stop(number));
+            assert_eq!(next_rounds_succeed(rounds).await, [false; 2]);
+            rig.archive.heal();
+            assert_eq!(next_rounds_succeed(rounds).await, [true; 2]);
+        })
+        .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_is_not_whole_until_it_has_what_a_round_could_not_read() {
+    for unread in ["bodies/", ".entries"] {
+        let (rig, term) = Rig::led(1).await;
+        rig.whole().await;
+        let (out, archive) = (Arc::<Disk>::default(), Disk::holding(rig.archive.snapshot()));
+        follow_while(&Copies::new(archive.clone()).with_pack_entries(4), &out, async |rounds| {
+            until("the first round", async || rounds.get().1).await;
+            prove(&term, 1..=20).await;
+            save(&term, "waits").await.unwrap();
+            rig.whole().await;
+            let whole = rig.archive.snapshot();
+            let lacking = Vec::from_iter(whole.keys().filter(|name| name.contains(unread)));
+            let lacking = lacking[lacking.len() / 2];
+            archive.objects.replace(whole.clone().into_iter().filter(|(name, _)| name != lacking).collect());
+            assert_eq!(next_rounds_succeed(rounds).await, [false; 2], "{unread}");
+            archive.objects.replace(whole);
+            assert_eq!(next_rounds_succeed(rounds).await, [true; 2], "{unread}");
+        })
+        .await;
+        rig.put_back(&nothing());
+        let view = rig.restore(&[&out], wishes(21, Some(Waiting::Prove))).await.unwrap().view();
+        assert_eq!(view.outcomes(QUEUE, 1..21).await.unwrap().len(), 20);
+        assert_eq!(view.body(QUEUE, 21).await, Ok(("waits".into(), SEED)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_fails_if_only_the_mirrors_can_show_that_the_last_batch_is_confirmed() {
+    let (rig, term) = Rig::led(3).await;
+    save(&term, "acknowledged").await.unwrap();
+    rig.stop_all();
+    let out = Arc::<Disk>::default();
+    assert!(refusal(admin::backup(&rig.copies(), out.clone()).await).contains("lacks the log's last change"));
+    let view = admin::backup(&rig.stopped_copies().await, out).await.unwrap();
+    assert_eq!(view.state().progress(QUEUE).last_accepted, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_that_has_heard_the_mirrors_is_not_ahead_of_the_archive_alone() {
+    let (rig, term) = Rig::led(3).await;
+    prove(&term, 1..=1).await;
+    rig.whole().await;
+    let backup = rig.back_up().await;
+    rig.stop_all();
+    assert_eq!(admin::backup(&rig.copies(), backup).await.unwrap().state().progress(QUEUE).last_published, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn neither_the_archive_nor_a_mirror_is_taken_for_a_backup() {
+    let (rig, term) = Rig::led(3).await;
+    prove(&term, 1..=1).await;
+    rig.whole().await;
+    let before = rig.snapshots();
+    for own in rig.disks() {
+        assert!(refusal(admin::backup(&rig.copies(), own.clone()).await).contains("own copies"));
+    }
+    assert_eq!(rig.snapshots(), before);
+}

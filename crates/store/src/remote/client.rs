@@ -115,9 +115,10 @@ impl Pool {
     }
 
     async fn dial(&self) -> io::Result<TlsStream<Socket>> {
+        let config = self.tls.client_config().await?;
         let socket = Socket::new(timeout(CONNECT_TIME_MAX, TcpStream::connect(&self.address)).await??)?;
         let unchecked_name = "ledger.tutti".try_into().expect("it is a DNS name");
-        timeout(HANDSHAKE_TIME_MAX, TlsConnector::from(self.tls.client.clone()).connect(unchecked_name, socket)).await?
+        timeout(HANDSHAKE_TIME_MAX, TlsConnector::from(config).connect(unchecked_name, socket)).await?
     }
 
     async fn exchange(&self, mut stream: TlsStream<Socket>, request: Bytes) -> io::Result<Result<Bytes, Fault>> {

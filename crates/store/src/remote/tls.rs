@@ -1,9 +1,11 @@
 //! Who may call, and who may answer.
 
-use std::path::Path;
+use std::io;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
+use tokio::task::spawn_blocking;
 use tokio_rustls::rustls::client::Resumption;
 use tokio_rustls::rustls::{ClientConfig, ServerConfig};
 use tutti_net::credentials;
@@ -17,8 +19,10 @@ pub const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// The ledger's certificate and authorities, for both ends.
 #[derive(Clone)]
 pub struct Tls {
-    pub(super) client: Arc<ClientConfig>,
+    client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
+    /// The folder that each new connection reads its credentials from.
+    followed: Option<PathBuf>,
 }
 
 impl Tls {
@@ -30,7 +34,18 @@ impl Tls {
         client.resumption = Resumption::disabled();
         server.alpn_protocols = vec![ALPN.into()];
         server.send_tls13_tickets = 0;
-        Ok(Self { client: client.into(), server: server.into() })
+        Ok(Self { client: client.into(), server: server.into(), followed: None })
+    }
+
+    /// The same, for a caller that nobody restarts during a rotation: each new connection reads the files again.
+    pub fn follow(credentials: &Path) -> Result<Self, credentials::Error> {
+        Ok(Self { followed: Some(credentials.into()), ..Self::load(credentials)? })
+    }
+
+    /// The settings for a new connection to another node.
+    pub(super) async fn client_config(&self) -> io::Result<Arc<ClientConfig>> {
+        let Some(credentials) = self.followed.clone() else { return Ok(self.client.clone()) };
+        Ok(spawn_blocking(move || Self::load(&credentials)).await?.map_err(io::Error::other)?.client)
     }
 
     /// The settings for a connection that offers [`ALPN`], on a port that serves others too.

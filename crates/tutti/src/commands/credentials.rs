@@ -90,7 +90,7 @@ const COPY_TOKENS: &str =
     "Copy coordinator/tokens to every coordinator. They read it within a second, with no restart.";
 const COPY_JOIN_TOKENS: &str =
     "Copy coordinator/join-tokens to each coordinator that has its own folder. None needs a restart.";
-const ROLL_OUT: &str = "Copy the credentials to every machine. Then restart the ledger's members and the coordinators, \
+const ROLL_OUT: &str = "Copy the credentials to every machine, the backup's too. Then restart the ledger's members and the coordinators, \
                         one at a time. Workers need no restart.";
 
 impl Options {

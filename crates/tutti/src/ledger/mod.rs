@@ -116,7 +116,7 @@ impl Site {
     fn tls(&self) -> Result<Tls> {
         let flag = if self.members.is_empty() { "--coordinators" } else { "--members" };
         let missing = format!("{flag} needs --credentials, the folder that `tutti setup` made");
-        Ok(Tls::load(self.credentials.as_deref().context(missing)?)?)
+        Ok(Tls::follow(self.credentials.as_deref().context(missing)?)?)
     }
 
     /// The archive and the mirrors. To write to them, take [`Site::lock`] first.
