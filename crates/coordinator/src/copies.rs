@@ -2,12 +2,13 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use tutti_ledger::Ledger;
+use tokio::sync::watch;
+use tutti_ledger::{Ledger, View};
 use tutti_store::remote::{Remote, Tls};
 use tutti_store::{Endpoint, Folder, Store};
 
@@ -65,7 +66,23 @@ pub(crate) fn open_ledger(options: &Options, tls: &Tls, partials: Arc<Partials>)
         ..Default::default()
     };
     let disk = tutti_ledger::watch_chunks(Arc::new(Folder::new(data_dir)), move |chunk| partials.add(chunk));
-    Ok(Ledger::open(archive, disk, others, options))
+    let ledger = Ledger::open(archive, disk, others, options);
+    tokio::spawn(fence_earlier_mark(ledger.confirmed(), data_dir.clone()));
+    Ok(ledger)
+}
+
+/// Keeps an earlier version from starting on this folder, once the ledger has given out an id that it would give out again.
+async fn fence_earlier_mark(mut views: watch::Receiver<Option<View>>, data_dir: PathBuf) {
+    let mut first = None;
+    let has_grown = |view: &Option<View>| {
+        let ids = view.as_ref().map(|view| view.state().last_ids());
+        ids.is_some_and(|ids| !first.get_or_insert_with(|| ids.clone()).covers(&ids))
+    };
+    if views.wait_for(has_grown).await.is_ok()
+        && let Ok(Err(error)) = tokio::task::spawn_blocking(move || tutti_import::fence_mark(&data_dir)).await
+    {
+        tracing::warn!(%error, "an earlier version could still start on this --data-dir; delete its data");
+    }
 }
 
 /// How to import the earlier version's ledger of which this coordinator's folder shows a trace, if it does.

@@ -19,6 +19,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
+use tutti_ledger::predecessor::fence;
 use tutti_records::{BatchId, Digest, LedgerId, Seed};
 use tutti_store::Store;
 
@@ -38,6 +39,8 @@ pub struct Shelf {
     /// As messages call it.
     pub name: String,
     pub ledger: LedgerId,
+    /// Whether a ledger that was imported from this one has given out ids.
+    pub is_fenced: bool,
     store: Arc<dyn Store>,
     top: String,
     /// Those of its objects, without the top folder.
@@ -80,13 +83,21 @@ impl Shelf {
             store: store.clone(),
             top,
             paths,
+            is_fenced: false,
         };
-        Ok(tops.into_iter().map(shelf).collect())
+        let mut shelves = Vec::from_iter(tops.into_iter().map(shelf));
+        for shelf in &mut shelves {
+            let Some(last) = shelf.last_number("log/").map(|slot| format!("log/{slot:016x}")) else { continue };
+            shelf.is_fenced = shelf.get(&last).await? == Some(fence(&format!("{}/{last}", shelf.top)));
+            shelf.paths.retain(|path| !shelf.is_fenced || *path != last);
+        }
+        Ok(shelves)
     }
 
     /// Whether it shows that its ledger has changed at all.
     pub fn has_history(&self) -> bool {
-        ["log/", "checkpoints/", "outcomes/"].iter().any(|folder| self.names_in(folder).next().is_some())
+        self.is_fenced
+            || ["log/", "checkpoints/", "outcomes/"].iter().any(|folder| self.names_in(folder).next().is_some())
     }
 
     /// The name of the entry that the earlier program would write next.

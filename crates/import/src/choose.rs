@@ -54,6 +54,11 @@ pub fn check(findings: &Findings, restoring: Option<&Restoring>) -> Result<()> {
         own_ids.extend(last_ids.iter());
         check_last_ids(latest, last_ids, &own_ids)?;
     }
+    let fenced = findings.shelves.iter().filter(|shelf| shelf.is_fenced).map(|shelf| &shelf.name);
+    let mut fenced = fenced.chain(findings.marks.iter().filter(|(_, mark)| mark.is_fence()).map(|(name, _)| name));
+    if let Some(witness) = fenced.next().filter(|_| restoring.is_none()) {
+        return Err(Error::ImportedBefore(witness.clone()));
+    }
     for witness in &witnesses {
         if !own_ids.covers(&witness.last_ids) || (restoring.is_none() && !has_passed(latest, witness)?) {
             return Err(Error::Behind {

@@ -14,7 +14,7 @@ use crate::choose::Restoring;
 use crate::error::{At, Error, Flaw, Result};
 use crate::old::{Old, Queue, Stored};
 use crate::places::Findings;
-use crate::schema::Record;
+use crate::schema::{LastRestore, Record};
 use crate::summary::QueueSummary;
 
 /// How every earlier program began the reason that it gave for an id of which a restore found nothing.
@@ -73,7 +73,11 @@ impl Conversion<'_> {
         let head = &self.latest().head;
         let epoch = self.findings.copies.iter().map(|copy| copy.head.epoch).max().unwrap_or(0);
         sink.edit(Edit::Imported(Imported::Epoch(epoch))).await?;
-        if let Some(restore) = head.restore.clone() {
+        // A backup shows its ledger's restore only by its age, and until the next change only a mark does.
+        let marked = self.findings.marks.iter().map(|(_, mark)| mark.restore.epoch);
+        let restored_at = marked.fold(head.age.0, u64::max);
+        let shown = (restored_at > 0).then(|| LastRestore { epoch: restored_at, ..LastRestore::default() });
+        if let Some(restore) = head.restore.clone().or(shown) {
             sink.edit(Edit::Imported(Imported::Restore { epoch: restore.epoch, last_ids: restore.last_ids })).await?;
         }
         if let Some((_, key)) = head.binding {

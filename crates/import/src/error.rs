@@ -21,6 +21,17 @@ pub enum Error {
          folder or a backup as --from. To begin a new ledger all the same, move {0} aside"
     )]
     OnlyTraces(String),
+    #[error(
+        "{0} shows that this ledger was imported before, and has given out ids since. Check the archive's place. If that \
+         ledger is lost, restore its backup, or give --last-id with the last id that any client was given"
+    )]
+    ImportedBefore(String),
+    #[error(
+        "the archive has a ledger already, but {0} has changes that its import lacks, so nothing was changed. If the new ledger \
+         has saved nothing yet, stop every node, delete `chain` in the archive and in each coordinator's --data-dir, and `member` \
+         in each member's, and import again. Otherwise move the old data aside"
+    )]
+    NotImported(String),
     #[error("{0} and {1} hold different ledgers; move the wrong one aside")]
     SeveralLedgers(String, String),
     #[error(

@@ -38,6 +38,6 @@ mod summary;
 
 pub use choose::Restoring;
 pub use error::{Error, Flaw, Result};
-pub use places::{Open, Places, has_old_data, is_old, marked_ids};
+pub use places::{Open, Places, fence_mark, has_old_data, is_old, marked_ids};
 pub use source::{Source, find};
 pub use summary::{QueueSummary, Summary};

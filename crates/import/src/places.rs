@@ -14,7 +14,7 @@ use crate::archive::{self, Shelf};
 use crate::backup::Items;
 use crate::error::{At, Error, Flaw, Result};
 use crate::old::Old;
-use crate::schema::{Mark, decode};
+use crate::schema::{Mark, decode, encode};
 use crate::{backup, bbolt, before_queues, embedded, etcd};
 
 const EMBEDDED_FILE: &str = "ledger.redb";
@@ -201,6 +201,21 @@ pub fn marked_ids(data_dir: &Path, mark_file: Option<&Path>) -> Result<LastIds> 
 /// Whether an earlier program may have left a ledger or a mark in a coordinator's data folder.
 pub fn has_old_data(data_dir: &Path) -> bool {
     [EMBEDDED_FILE, MARK_FILE].iter().any(|name| data_dir.join(name).try_exists().unwrap_or(true))
+}
+
+/// Has the earlier program halt on this coordinator's data folder, if that has its mark. Call it once the imported ledger has
+/// given out an id.
+pub fn fence_mark(data_dir: &Path) -> Result<()> {
+    let path = data_dir.join(MARK_FILE);
+    let name = path.display().to_string();
+    let Some(bytes) = tutti_files::found(start_of(&path)).at(&name)? else { return Ok(()) };
+    // --mark-file may name this file, which then has a new mark.
+    let Ok((key, mut mark)) = decode::<(Digest, Mark)>("the mark", &bytes) else { return Ok(()) };
+    if !mark.is_fence() {
+        mark.revision.number = Mark::FENCE;
+        tutti_files::replace_own(&path, &encode(&(key, mark))).at(&name)?;
+    }
+    Ok(())
 }
 
 fn read_mark(path: &Path) -> Result<Mark, Flaw> {

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tutti_records::{
     self as new, BatchId, Digest, KeySets, LastIds, LedgerId, QueueName, Seed, StateTransition, digest,
 };
@@ -32,14 +32,14 @@ pub enum Seat {
     Held { _name: String, _address: String, epoch: u64 },
 }
 
-#[derive(Clone, Default, PartialEq, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct LastRestore {
     pub epoch: u64,
     pub last_ids: LastIds,
 }
 
 /// The ledger after some change. The digest covers every change that led there.
-#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct Revision {
     pub number: u64,
     digest: Digest,
@@ -48,11 +48,20 @@ pub struct Revision {
 }
 
 /// How far a coordinator, or an archive's entry, has seen the ledger get.
-#[derive(Clone, Default, PartialEq, Deserialize)]
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Mark {
     pub restore: LastRestore,
     pub revision: Revision,
     pub last_ids: LastIds,
+}
+
+impl Mark {
+    /// No ledger has come this far, so the earlier program halts at a mark with this revision.
+    pub const FENCE: u64 = 1 << 62;
+
+    pub fn is_fence(&self) -> bool {
+        self.revision.number == Self::FENCE
+    }
 }
 
 #[derive(Clone, Deserialize)]
@@ -153,6 +162,12 @@ impl SeedOrZeros {
 /// The record in a value that ends in its checksum. Errors call it `name`.
 pub fn decode<'a, T: Deserialize<'a>>(name: &str, checksummed: &'a [u8]) -> Result<T, Flaw> {
     postcard::from_bytes(checked(name, checksummed)?).map_err(|_| Flaw::damaged(format!("{name} cannot be decoded")))
+}
+
+/// A record, and then its checksum.
+pub fn encode(record: &impl Serialize) -> Vec<u8> {
+    let bytes = postcard::to_stdvec(record).expect("the records can be encoded");
+    [&bytes, &digest(&bytes)[..CHECKSUM_BYTES]].concat()
 }
 
 /// The bytes before a value's checksum.

@@ -1,15 +1,19 @@
 //! The steps of an import, in order.
 
 use std::fmt;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use tutti_ledger::admin::{Copies, Founder};
+use tutti_ledger::View;
+use tutti_ledger::admin::{self, Copies, Founder};
+use tutti_ledger::predecessor::imported_epoch;
 use tutti_records::{BatchId, BodyRef, Edit, LedgerId, Seed, checksum};
+use tutti_store::Store;
 
 use crate::choose::{self, Restoring};
 use crate::compare::Comparison;
 use crate::convert::{Conversion, Converted, Sink};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::old::Head;
 use crate::places::{Findings, Places};
 use crate::summary::Summary;
@@ -43,6 +47,17 @@ impl Source {
         let last_ids = comparison.finish().await?.last_ids();
         founded.label().await?;
         Ok(Summary { source: self.to_string(), ledger, last_ids, queues, unowned_keys })
+    }
+
+    /// Fails unless the ledger in this archive was imported from this old one, which has not been led since.
+    pub async fn check_is_imported(&self, archive: Arc<dyn Store>) -> Result<()> {
+        let (latest, imported_epoch) = (&self.0.copies[0].head, imported_epoch(&*archive).await?);
+        let status = admin::status(&Copies::new(archive)).await?;
+        let state = status.view.as_ref().map(View::state);
+        let is_imported = imported_epoch >= Some(latest.epoch)
+            && state
+                .is_some_and(|state| state.ledger() == id_of(latest) && state.last_ids().covers(&latest.last_ids()));
+        if is_imported { Ok(()) } else { Err(Error::NotImported(self.to_string())) }
     }
 }
 

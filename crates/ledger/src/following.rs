@@ -276,16 +276,9 @@ async fn check_archive(node: Arc<Node>) {
     loop {
         let chain = node.log.until(|_| true).await;
         if let Some(name) = chain.state().old_slot()
-            && let Ok(is_written) = is_taken(&archive, name).await
+            && let Ok(halt) = crate::predecessor::has_gone_on(&archive, name).await
         {
-            node.status.lock().old_ledger_lives = is_written.then(|| {
-                format!(
-                    "the ledger is halted, because an earlier version of Tutti has written {name} in the archive since the \
-                     import, and may have given out the same ids. Stop that cluster. If this ledger has saved nothing yet, delete \
-                     `chain` in the archive and in each --data-dir, and import again. Otherwise run `tutti ledger restore` with \
-                     the last id that either gave out, and then move that object away"
-                )
-            });
+            node.status.lock().old_ledger_lives = halt;
         }
         if let Ok(has_it) = is_taken(&archive, &chain.position().name()).await {
             let advice = "check that every coordinator has the same --archive";

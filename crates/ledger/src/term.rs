@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
-use tokio::sync::oneshot;
+use tokio::sync::{OnceCell, oneshot};
 use tokio::time::{sleep, timeout};
 use tutti_records::{Change, Reply, Request, UploadId};
 
@@ -26,7 +26,7 @@ use crate::tenure::{Answer, Tenure, Told, Work};
 use crate::upload::{self, Upload};
 use crate::view::View;
 use crate::waiting::Signal;
-use crate::writer;
+use crate::{predecessor, writer};
 
 /// How long a leader that resigns waits for its last entry, and then for the others to hear that it has resigned.
 const RESIGNING_MAX: Duration = Duration::from_millis(500);
@@ -39,6 +39,7 @@ pub struct Term(Arc<Holder>);
 struct Holder {
     tenure: Arc<Tenure>,
     freshness: Arc<Freshness>,
+    has_shut_out_predecessor: OnceCell<()>,
 }
 
 impl Drop for Holder {
@@ -63,7 +64,7 @@ impl Term {
             node.spawn(upload::give_up_unclaimed(tenure.clone()));
         }
         node.spawn(serve(tenure.clone(), freshness.clone()));
-        Term(Arc::new(Holder { tenure, freshness: freshness.clone() }))
+        Term(Arc::new(Holder { tenure, freshness: freshness.clone(), has_shut_out_predecessor: OnceCell::new() }))
     }
 
     /// Rises with every term.
@@ -89,6 +90,10 @@ impl Term {
 
     /// Carries a request out. The reply is confirmed, or is a fresh answer to a request that changed nothing.
     pub async fn submit(&self, request: Request) -> Result<Reply> {
+        if let (Request::Accept(_), Some(slot)) = (&request, self.0.tenure.chain().state().old_slot()) {
+            let shut_out = || predecessor::shut_out(&*self.0.tenure.node.copies.archive, slot);
+            self.0.has_shut_out_predecessor.get_or_try_init(shut_out).await?;
+        }
         submit(&self.0.tenure, &self.0.freshness, request).await
     }
 

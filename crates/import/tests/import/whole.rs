@@ -283,3 +283,11 @@ async fn a_body_in_several_chunks_or_parts_is_joined_in_order() {
     fs::write(list, [&listed[..], &digest(&listed)[..8]].concat()).unwrap();
     fixture.assert_whole(&fixture.import(&["archive"]).await.unwrap().0).await;
 }
+
+#[tokio::test]
+async fn a_backup_shows_whether_its_ledger_was_ever_restored() {
+    let fixture = Fixture::of("restored");
+    assert!(fixture.import(&["earlier-backup"]).await.unwrap().0.state().restores().is_empty());
+    let view = fixture.restore(&["backup"], restoring(8, 135, Some(Waiting::Lose))).await.unwrap().0;
+    assert_eq!(view.state().restores().len(), 2, "the earlier program's, and the import's own");
+}

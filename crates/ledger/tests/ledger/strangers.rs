@@ -121,6 +121,28 @@ async fn an_imported_ledger_halts_if_the_old_one_goes_on() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn only_one_of_an_imported_ledger_and_the_old_one_gives_out_the_next_id() {
+    for old_write in [None, Some("old/log/5"), Some("old/log/9")] {
+        let rig = Rig::stopped(1, 4);
+        let start = Edit::Start { ledger: LEDGER, mirrors: 1, old_slot: Some("old/log/5".into()) };
+        admin::Founder::begin(&rig.copies(), start).await.unwrap().finish().await.unwrap().label().await.unwrap();
+        rig.start_all();
+        let term = rig.lead(0).await;
+        add_queue(&term, QUEUE).await;
+        assert_eq!(rig.archive.get("old/log/5").await, Ok(None), "there is a way back until an id is given out");
+        if let Some(name) = old_write {
+            rig.archive.put(name, "an old entry".into()).await.unwrap();
+            assert!(matches!(save(&term, "batch").await, Err(Error::Halted(_))));
+        } else {
+            assert_eq!(save(&term, "batch").await, Ok(Accepted::New(1)));
+            assert_eq!(rig.archive.create("old/log/5", "an old entry".into()).await, Ok(false));
+            rig.start_all();
+            assert_eq!(save(&rig.lead(0).await, "next").await, Ok(Accepted::New(2)));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_entry_that_another_ledgers_leader_has_left_in_the_archive_is_only_a_loser() {
     let (other, term) = Rig::led(1).await;
     prove(&term, 1..=1).await;

@@ -1,12 +1,13 @@
 //! A ledger's beginning: an empty one, or an earlier version's.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use tutti_import::{Places, Restoring, Source, Summary};
 use tutti_ledger::admin::{self, Waiting};
 use tutti_records::LastIds;
-use tutti_store::Folder;
+use tutti_store::{Folder, Memory};
 
 use super::{Site, new_id, now_ms};
 
@@ -32,6 +33,7 @@ impl Site {
     /// Makes a ledger in the archive, unless that has one.
     pub async fn found(&self, mirrors: u8, wishes: Wishes) -> Result<Founded> {
         if self.has_ledger().await? {
+            self.check_is_imported(wishes.from).await?;
             return Ok(Founded::Nothing);
         }
         if let Some(dir) = self.labelled_data_dir().await? {
@@ -53,6 +55,21 @@ impl Site {
         let restoring =
             wishes.last_ids.map(|last_ids| Restoring { last_ids, waiting: wishes.waiting, now_ms: now_ms() });
         Ok(Founded::Imported(source.import(&copies, mirrors, restoring).await?))
+    }
+
+    /// Fails if the earlier program has gone on since the import, by the old data that is still there.
+    async fn check_is_imported(&self, named: Vec<String>) -> Result<()> {
+        let mut from = Vec::new();
+        for place in named {
+            from.extend((place.contains("://") || tutti_files::exists(&place)?).then_some(place));
+        }
+        // The coordinators themselves watch an old archive that lies beside the new one.
+        let (archive, data_dirs) = (Arc::new(Memory::default()), self.data_dir.clone());
+        match tutti_import::find(Places { archive, data_dirs, from, open: super::store_at }).await {
+            Ok(Some(source)) => Ok(source.check_is_imported(self.archive()?).await?),
+            Ok(None) | Err(tutti_import::Error::OnlyTraces(_) | tutti_import::Error::NothingOld(_)) => Ok(()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// Whether the archive has a label. A folder that is missing has none.

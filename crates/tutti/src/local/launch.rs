@@ -30,7 +30,8 @@ pub struct Launch {
     /// start again.
     #[serde(default)]
     pub has_log: bool,
-    /// For each coordinator, the port of its API and then that of its workers.
+    /// For each coordinator, the port of its API and then that of its workers. An earlier version has three more, and
+    /// needs them if the upgrade is given up.
     pub ports: Vec<Vec<u16>>,
     #[serde(default)]
     pub member_ports: Vec<u16>,
@@ -62,7 +63,11 @@ impl Launch {
             let port = |k| earlier.and_then(|ports| Port::exactly(*ports.get(k)?)).map_or_else(Port::any, Ok);
             (0..count).map(|k| Ok(held.push_mut(port(k)?).number)).collect::<Result<Vec<_>>>()
         };
-        let ports = (0..coordinators).map(|k| reserve(2, earlier.ports.get(k))).collect::<Result<_>>()?;
+        let ports = (0..coordinators).map(|k| {
+            let others = earlier.ports.get(k).into_iter().flatten().skip(2).copied();
+            Ok(reserve(2, earlier.ports.get(k))?.into_iter().chain(others).collect())
+        });
+        let ports = ports.collect::<Result<_>>()?;
         let member_ports = reserve(members, Some(&earlier.member_ports))?;
         let workers = options.workers.or(earlier.workers);
         let fleet = workers.map(|workers| options.fleet(workers)).transpose()?;

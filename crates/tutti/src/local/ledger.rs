@@ -73,6 +73,14 @@ async fn lost_archive(dir: &Path, site: &Site, mirrors: u8) -> Result<()> {
     while !site.has_ledger().await.unwrap_or_default() {
         tokio::time::sleep(super::READY_POLL_PERIOD).await;
     }
+    // A restore writes the label first, and keeps the coordinators' folders locked until it has ended.
+    let own = Site { data_dir: folders(dir, "coordinator", mirrors), ..site.clone() };
+    if let Err(error) = own.lock() {
+        eprintln!("Waiting for the command to end: {error:#}");
+    }
+    while own.lock().is_err() {
+        tokio::time::sleep(super::READY_POLL_PERIOD).await;
+    }
     Ok(())
 }
 

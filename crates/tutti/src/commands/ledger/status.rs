@@ -1,18 +1,14 @@
 //! `tutti ledger status`.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use tutti_ledger::{View, admin};
 use tutti_records::BatchId;
-use tutti_store::Fault;
 
 use crate::ledger::{self, Site};
 use crate::words::counted;
-
-const READ_TIME_MAX: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -169,15 +165,8 @@ impl Report {
 
 /// `slot` is what the imported ledger would have written next. Coordinators halt while it exists.
 async fn old_ledger_problem(site: &Site, slot: &str) -> Result<Option<String>> {
-    Ok(match tokio::time::timeout(READ_TIME_MAX, site.archive()?.get(slot)).await {
-        Ok(Ok(None)) => None,
-        Ok(Ok(Some(_)) | Err(Fault::Damaged)) => Some(format!(
-            "an earlier version of Tutti has written {slot} in the archive since the import, so the ledger is halted. Stop \
-             that cluster. If this ledger has saved nothing yet, delete `chain` in the archive and in each --data-dir, and \
-             import again"
-        )),
-        Ok(Err(_)) | Err(_) => Some("the archive cannot tell whether the imported ledger has gone on".into()),
-    })
+    let halt = tutti_ledger::predecessor::has_gone_on(&*site.archive()?, slot).await;
+    Ok(halt.unwrap_or_else(|_| Some("the archive cannot tell whether the imported ledger has gone on".into())))
 }
 
 impl Log {

@@ -5,6 +5,8 @@ use std::fs::{self, File};
 use super::unpack_cluster;
 use crate::support::*;
 
+const MARK: &str = "data/coordinator-0/high-water-mark";
+
 /// A coordinator on the earlier one's folder, whose log is `coordinator.log`.
 fn start(dir: &Folder, flags: &str) -> (Running, String) {
     let [api, listen] = [(); 2].map(|()| format!("127.0.0.1:{}", tutti_testing::free_port()));
@@ -65,4 +67,71 @@ fn the_ledgers_status_fails_once_the_earlier_program_has_written_again() {
     succeeds(&mut ledger("status"));
     fs::rename(dir.path().join("later"), last).unwrap();
     fails_saying(&mut ledger("status"), "an earlier version of Tutti has written");
+}
+
+#[tokio::test]
+async fn the_first_new_id_closes_the_way_back_and_nothing_earlier_does() {
+    let dir = unpack_cluster("7d0ced82-embedded-archived");
+    let read = |dir: &std::path::Path, name: &str| fs::read(dir.join(name)).unwrap();
+    let other_ports = |dir: &std::path::Path| {
+        let launch = serde_json::from_slice::<serde_json::Value>(&read(dir, "launch.json")).unwrap();
+        launch["ports"][0].as_array().unwrap()[2..].to_vec()
+    };
+    let (mark, earlier_ports) = (read(dir.path(), MARK), other_ports(dir.path()));
+    let cluster = Cluster::start_in(dir, "").await;
+    assert_eq!(read(cluster.dir(), MARK), mark);
+    assert_eq!(other_ports(cluster.dir()), earlier_ports);
+
+    succeeds(&mut cluster.tutti("generate --queue inkwell --seed 99 --out new-batch"));
+    succeeds(&mut cluster.tutti("submit --queue inkwell new-batch"));
+    eventually("the mark is fenced", async || read(cluster.dir(), MARK) != mark).await;
+    let dir = cluster.stop(rustix::process::Signal::TERM).await;
+    for copy in ["archive", "data/coordinator-0"] {
+        fs::remove_dir_all(dir.path().join(copy).join("chain")).unwrap();
+    }
+    for copies in ["--archive archive", "--archive other --data-dir data/coordinator-0"] {
+        fails_saying(&mut tutti(dir.path(), &format!("ledger init {copies}")), "was imported before");
+    }
+}
+
+#[test]
+fn an_init_fails_if_the_old_ledger_has_gone_on_since_its_import() {
+    let dir = unpack_cluster("7d0ced82-restored");
+    let init = |from: &str| tutti(dir.path(), &format!("ledger init --archive new --from {from}"));
+    for _ in ["imports", "finds its import"] {
+        succeeds(&mut init("earlier-backup"));
+    }
+    fails_saying(&mut init("backup"), "has changes that its import lacks");
+}
+
+#[tokio::test]
+async fn up_waits_until_the_restore_that_it_has_asked_for_has_ended() {
+    let cluster = Cluster::start("--circuit random --slices 2 --rows-log2 6 --workers 1 --members 3").await;
+    cluster.prove(1).await;
+    cluster.copies_work().await;
+    succeeds(&mut cluster.ledger("backup --out backup"));
+    let dir = cluster.stop(rustix::process::Signal::TERM).await;
+    fs::remove_dir_all(dir.path().join("data")).unwrap();
+
+    let log = dir.path().join("logs/second-up.log");
+    let output = File::create(&log).unwrap();
+    let mut up = tutti(dir.path(), "up --dir .");
+    let mut up = Running(up.stdout(output.try_clone().unwrap()).stderr(output).spawn().unwrap());
+    let said = || fs::read_to_string(&log).unwrap();
+    eventually("it asks for a restore", async || said().contains("Or use a new --dir")).await;
+    let advice = said().split("`tutti ").nth(1).unwrap().split('`').next().unwrap().to_owned();
+
+    // The restore is given another folder, and the test keeps the coordinator's locked in its place.
+    fs::create_dir_all(dir.path().join("data/coordinator-0")).unwrap();
+    let lock = File::create(dir.path().join("data/coordinator-0/lock")).unwrap();
+    lock.lock().unwrap();
+    let restore = advice.replace("BACKUP", "backup").replace(" ID ", " 1 ").replace("coordinator-0", "spare");
+    succeeds(&mut tutti(dir.path(), &format!("{restore} --yes")));
+    let mut has_ended = || up.0.try_wait().unwrap().is_some();
+    eventually("it waits", async || said().contains("Waiting for the command") || has_ended()).await;
+    drop(lock);
+    eventually("it is ready", async || said().contains("stops the cluster") || has_ended()).await;
+    assert!(!has_ended(), "{}", said());
+    signal(up.0.id(), rustix::process::Signal::TERM);
+    up.0.wait().unwrap();
 }
