@@ -12,6 +12,10 @@ use tokio::time::timeout;
 
 use crate::{Fault, Store};
 
+/// A server that checks its own disks begins its answer, and breaks it off at the damage. A link does not break off so many
+/// answers in a row at the same byte.
+const READS_OF_DAMAGE: usize = 4;
+
 /// The objects under one prefix of a bucket.
 pub struct Bucket {
     client: Arc<dyn ObjectStore>,
@@ -54,11 +58,26 @@ impl Store for Bucket {
     }
 
     async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault> {
-        match self.client.get(&self.path(name)).await {
-            Ok(found) => found.bytes().await.map(Some).map_err(|error| down(&error, name)),
-            Err(Error::NotFound { .. }) => Ok(None),
-            Err(error) => Err(down(&error, name)),
+        let mut broke_off_at = None;
+        for _ in 0..READS_OF_DAMAGE {
+            let mut pieces = match self.client.get(&self.path(name)).await {
+                Ok(found) => found.into_stream(),
+                Err(Error::NotFound { .. }) => return Ok(None),
+                Err(error) => return Err(down(&error, name)),
+            };
+            let mut bytes = Vec::new();
+            let error = loop {
+                match pieces.next().await {
+                    Some(Ok(piece)) => bytes.extend_from_slice(&piece),
+                    Some(Err(error)) => break error,
+                    None => return Ok(Some(bytes.into())),
+                }
+            };
+            if *broke_off_at.get_or_insert(bytes.len()) != bytes.len() {
+                return Err(down(&error, name));
+            }
         }
+        Err(Fault::Damaged)
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {

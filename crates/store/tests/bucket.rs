@@ -74,6 +74,25 @@ fn a_mistyped_place_is_refused() {
     }
 }
 
+#[tokio::test]
+async fn an_object_is_damaged_only_if_its_body_always_breaks_off_at_the_same_byte() {
+    let breaking_off_at = |ends: &'static [usize]| {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for (&end, mut stream) in ends.iter().cycle().zip(listener.incoming().flatten()) {
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                let headers = "Connection: close\r\nETag: 1\r\nLast-Modified: Sun, 10 Jan 2027 00:00:00 GMT";
+                write!(stream, "HTTP/1.1 200 X\r\n{headers}\r\nContent-Length: 5\r\n\r\n{}", &"whole"[..end]).unwrap();
+            }
+        });
+        bucket(&[("AWS_ENDPOINT", &endpoint), ("AWS_ACCESS_KEY_ID", "id"), ("AWS_SECRET_ACCESS_KEY", "secret")], "")
+    };
+    assert_eq!(breaking_off_at(&[0]).get("name").await, Err(Fault::Damaged));
+    assert_eq!(breaking_off_at(&[0, 0, 0, 5]).get("name").await, Ok(Some("whole".into())));
+    assert!(matches!(breaking_off_at(&[0, 2]).get("name").await, Err(Fault::Down(_))));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_listing_is_timed_by_its_silences_and_not_by_its_length() {
     let pause = Duration::from_secs(1);
