@@ -8,10 +8,13 @@ use std::path::Path;
 use tempfile::NamedTempFile;
 
 use crate::private::OWNER_ONLY;
-use crate::{folder_of, follow_links, found, is_dir};
+use crate::{entries, folder_of, follow_links, found, is_dir};
 
 /// What a new file gets, less the umask.
 const READ_AND_WRITE: u32 = 0o666;
+/// A file that is being written has this name, and then so many random letters.
+const UNFINISHED: &str = ".tmp";
+const UNFINISHED_LETTERS: usize = 6;
 /// A disk takes a few milliseconds for this much of a [`Draft`].
 const UNSYNCED_BYTES_MAX: usize = 1 << 19;
 
@@ -54,12 +57,24 @@ fn write_in_one_step(
     fill: impl FnOnce(&File) -> io::Result<()>,
 ) -> io::Result<()> {
     let mode = if access == Access::Private || kept.is_some() { OWNER_ONLY } else { READ_AND_WRITE };
-    let file = tempfile::Builder::new().permissions(Permissions::from_mode(mode)).tempfile_in(folder_of(path))?;
+    let mut builder = tempfile::Builder::new();
+    builder.prefix(UNFINISHED).rand_bytes(UNFINISHED_LETTERS).permissions(Permissions::from_mode(mode));
+    let file = builder.tempfile_in(folder_of(path))?;
     if let Some(kept) = kept {
         let _ = file.as_file().set_permissions(kept); // Some file systems have no modes.
     }
     fill(file.as_file())?;
     persist(file, path)
+}
+
+/// Deletes the files that a killed [`replace`] has left in a folder. No other process may be writing there.
+pub fn delete_unfinished(folder: &Path) -> io::Result<()> {
+    let is_unfinished = |name: &str| name.strip_prefix(UNFINISHED).is_some_and(|rest| rest.len() == UNFINISHED_LETTERS);
+    let mut files = entries(folder)?.into_iter();
+    files.try_for_each(|file| match file.file_name().and_then(|name| name.to_str()) {
+        Some(name) if is_unfinished(name) => fs::remove_file(&file),
+        _ => Ok(()),
+    })
 }
 
 fn persist(file: NamedTempFile, path: &Path) -> io::Result<()> {

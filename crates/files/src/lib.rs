@@ -43,7 +43,9 @@ pub mod text;
 mod transaction;
 
 pub use apart::check_apart;
-pub use durable::{Access, Draft, create_folder, rename, replace, replace_own, replace_with, sync_folder};
+pub use durable::{
+    Access, Draft, create_folder, delete_unfinished, rename, replace, replace_own, replace_with, sync_folder,
+};
 pub use ending::{END_MARK, Ending, Piece, Progress};
 pub use error::Error;
 pub use names::{folder_of, follow_links, place_of};

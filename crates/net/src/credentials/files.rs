@@ -16,7 +16,12 @@ pub fn lock(dir: &Path) -> Result<File, Error> {
         }
         other => other.map_err(io::Error::from),
     };
-    locked.map(|()| folder).map_err(|source| Error::Write { path: dir.into(), source })
+    locked.map_err(|source| Error::Write { path: dir.into(), source })?;
+    // A command that was killed may have left a key in a folder that is copied to other machines.
+    for part in ["", "authority", "coordinator", "ledger", "worker", "workers"] {
+        let _may_be_read_only = tutti_files::delete_unfinished(&dir.join(part));
+    }
+    Ok(folder)
 }
 
 /// Writes a file that only its owner can read, and makes its folder if need be. Whoever reads the file meanwhile, or

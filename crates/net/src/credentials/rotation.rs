@@ -125,7 +125,14 @@ fn trust_next(dir: &Path, days: u16) -> Result<(), Error> {
 
 /// Whether [`begin`] has run to its end, and [`finish`] has not run since.
 pub fn has_begun(dir: &Path) -> Result<bool, Error> {
-    Ok(!trust_in_both(dir)?.contains(&false))
+    Ok(!trust_in_both(dir)?.contains(&false) && expiry_that_has_passed(dir)?.is_none())
+}
+
+/// When the new authorities expired, if they have before any began to sign. A clock that is behind makes such ones.
+fn expiry_that_has_passed(dir: &Path) -> Result<Option<OffsetDateTime>, Error> {
+    let first = |pem: &str| Certificate::parse_all(first_certificate(pem)).map(|all| all[0].expires);
+    let expires = read_if_sound(&next_file(dir, Authority::ALL[0]), first)?;
+    Ok(expires.filter(|&expires| expires + Duration::MINUTE < OffsetDateTime::now_utc()))
 }
 
 /// Whether [`finish`] has an old authority left to drop.
@@ -145,6 +152,12 @@ fn trusts_both(dir: &Path, file: &str) -> Result<bool, Error> {
 /// Signs with the new authorities from now on, and replaces every certificate in `dir`.
 pub fn switch(dir: &Path) -> Result<(), Error> {
     check_is_whole(dir)?;
+    if let Some(expired) = expiry_that_has_passed(dir)? {
+        return Err(Error::Refused(format!(
+            "the new authorities expired on {}. Check this machine's clock, and run `tutti credentials rotate begin` again",
+            expired.date()
+        )));
+    }
     if !has_begun(dir)? {
         return Err(Error::Refused("no rotation has begun; run `tutti credentials rotate begin` first".into()));
     }
@@ -212,4 +225,34 @@ const END: &str = "-----END CERTIFICATE-----\n";
 
 fn first_certificate(pem: &str) -> &str {
     pem.split_inclusive(END).next().unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::credentials::{create, lock};
+
+    #[test]
+    fn authorities_that_a_slow_clock_has_made_never_sign_and_are_replaced() {
+        let folder = tempfile::tempdir().unwrap();
+        let (dir, now) = (folder.path(), OffsetDateTime::now_utc());
+        create(dir).unwrap();
+        for authority in Authority::ALL {
+            authority.generate(now - Duration::DAY).unwrap().save_as(&next_file(dir, authority)).unwrap();
+        }
+        trust_next(dir, 1).unwrap();
+        assert!(switch(dir).unwrap_err().to_string().contains("expired"));
+        begin(dir, 1).and_then(|()| switch(dir)).and_then(|()| finish(dir)).unwrap();
+        assert!(Authority::ALL.iter().all(|it| matches!(it.expiries(dir).unwrap()[..], [only] if only > now)));
+    }
+
+    #[test]
+    fn a_key_that_a_killed_step_was_writing_goes_with_the_next_command() {
+        let folder = tempfile::tempdir().unwrap();
+        create(folder.path()).unwrap();
+        let left = folder.path().join("ledger/.tmpAbC123");
+        std::fs::write(&left, "a key").unwrap();
+        lock(folder.path()).unwrap();
+        assert!(!left.try_exists().unwrap());
+    }
 }
