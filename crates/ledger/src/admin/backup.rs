@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::sleep;
-use tutti_store::Store;
+use tutti_store::{Memory, Store};
 
 use super::reach::{attested, identify, label};
 use crate::abandoned::backup_end;
@@ -33,6 +33,7 @@ const PROBE: &str = "backup-probe";
 const LOOKS_MAX: usize = 10;
 /// How often it begins again because a batch that it was copying has been published.
 const ROUNDS_MAX: usize = 100;
+const ROUNDS_PER_ENTRIES: usize = 4;
 
 /// Brings `out` up to the ledger's last attested entry, and reads all that `out` had before.
 pub async fn backup(copies: &Copies, out: Arc<dyn Store>) -> Result<View> {
@@ -71,6 +72,8 @@ async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, whole_at: Opt
     // The backup's end is read first, since another backup to the same place may be moving it.
     let end = backup_end(&*out).await.map_err(|fault| Error::from(fault).of(BACKUP))?;
     let (mut survey, mut chain, is_current) = settled_end(copies, log, end).await?;
+    // A reading that waits for a silent copy is old when it ends, and the bodies that waited then may be gone.
+    let answering = &those_that_answered(copies, &survey);
     if end.is_none() {
         refuse_own_copy(copies, &*out).await.map_err(|error| error.of(BACKUP))?;
     }
@@ -80,14 +83,18 @@ async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, whole_at: Opt
     }
     // Each round must be quicker than the last, or batches are published faster than their bodies are copied.
     let (mut bodies, mut copied) = (Ok(()), BTreeSet::new());
-    for _ in 0..ROUNDS_MAX {
+    for round in 0..ROUNDS_MAX {
         let copying = Copying::new(&chain, &survey.sources, out.clone());
         copying.heading().await.map_err(|error| error.of(BACKUP))?;
         bodies = copying.more_bodies(check, &mut copied).await;
         if !matches!(bodies, Err(Error::BodyLost { .. })) {
             break;
         }
-        let (later_survey, later, _) = settled_end(copies, log, end).await?;
+        // Proofs must not wait for bodies: a restore takes them from beyond the backup's end too.
+        if round % ROUNDS_PER_ENTRIES == ROUNDS_PER_ENTRIES - 1 {
+            let _lost = copy_entries(&copying, Check::Names, end).await.map_err(|error| error.of(BACKUP))?;
+        }
+        let (later_survey, later, _) = settled_end(answering, log, end).await?;
         if later.head() == chain.head() {
             break;
         }
@@ -106,18 +113,23 @@ async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, whole_at: Opt
 }
 
 /// Copies the entries, given the `end` up to which the backup is whole. The inner result names old entries that no copy has.
-async fn copy(copying: &Copying<'_>, check: Check, end: Option<Mark>) -> Result<Result<()>> {
+async fn copy_entries(copying: &Copying<'_>, check: Check, end: Option<Mark>) -> Result<Result<()>> {
     copying.last_pack(check).await?;
     let may_lack_more = check == Check::Contents || end < copying.chain.base_mark();
     let packs = if may_lack_more { copying.older_packs(check).await? } else { Ok(()) };
-    let loose = layout::loose(&*copying.target).await?;
-    if copying.entries(&loose, check, |_| false).await? == Filled::Forked {
+    if copying.entries(&layout::loose(&*copying.target).await?, check, |_| false).await? == Filled::Forked {
         return Err(off_the_chain());
     }
+    Ok(packs)
+}
+
+/// The same, and then it moves the backup's end, and deletes what only the earlier end needed.
+async fn copy(copying: &Copying<'_>, check: Check, end: Option<Mark>) -> Result<Result<()>> {
+    let packs = copy_entries(copying, check, end).await?;
     if backup_end(&*copying.target).await? < Some(copying.chain.head()) {
         copying.target.put(BACKUP_END, object::wrap(&encode(&copying.chain.head()))).await?;
     }
-    copying.free_slots(&loose).await?;
+    copying.free_slots(&layout::loose(&*copying.target).await?).await?;
     copying.sweep().await.map(|()| packs)
 }
 
@@ -159,6 +171,15 @@ async fn settled_end(copies: &Copies, log: &Log, end: Option<Mark>) -> Result<(S
         chain = chain.packed_to(base);
     }
     Ok((survey, chain, is_current))
+}
+
+fn those_that_answered(copies: &Copies, survey: &Survey) -> Copies {
+    let mut answering = copies.only(survey.mirrors.keys().copied().collect());
+    if survey.archive.is_err() {
+        // It has no label, and so counts as down at once.
+        answering.archive = Arc::new(Memory::default());
+    }
+    answering
 }
 
 /// Fails unless a group that has every confirmed entry has answered, and has come as far as the chain. The chain itself may

@@ -356,3 +356,32 @@ async fn neither_the_archive_nor_a_mirror_is_taken_for_a_backup() {
     }
     assert_eq!(rig.snapshots(), before);
 }
+
+/// Some batch always waits, and none for as long as a reading waits for a silent copy.
+#[tokio::test(start_paused = true)]
+async fn a_follower_keeps_up_with_quick_batches_while_a_copy_is_silent() {
+    for is_archive in [false, true] {
+        let (rig, term) = Rig::led(3).await;
+        save(&term, "1").await.unwrap();
+        let (out, mut copies) = (Arc::<Disk>::default(), rig.copies());
+        if is_archive {
+            let silent = Arc::<Disk>::default();
+            silent.spoil(|_, _| Some(Spoil::Hold));
+            let mirror = |copies: Copies, number: u8| copies.with_mirror(number, rig.ledger(number.into()).mirror());
+            copies = (0..3).fold(Copies::new(silent).with_pack_entries(4), mirror);
+        } else {
+            rig.hosts[2].disk.spoil(|_, _| Some(Spoil::Hold));
+        }
+        follow_while(&copies, &out, async |rounds| {
+            let mut successes = 0;
+            for id in 1..=120 {
+                tokio::time::sleep(Duration::from_millis(500)).await;
+                save(&term, &(id + 1).to_string()).await.unwrap();
+                publish(&term, id).await;
+                successes += u32::from(rounds.replace((0, false)).1);
+            }
+            assert!(successes >= 3, "{successes} rounds have succeeded in a minute");
+        })
+        .await;
+    }
+}
