@@ -162,7 +162,7 @@ def ledger(place: str) -> Callable[[Folder], object]:
 
     def view(folder: Folder) -> object:
         ended = folder.attempt(f"ledger status {place} --json")
-        return json.loads(ended.out)["queues"] if ended.code == 0 else None
+        return json.loads(ended.out).get("queues", "whole, with no log") if ended.code == 0 else None
 
     return view
 
@@ -170,6 +170,8 @@ def ledger(place: str) -> Callable[[Folder], object]:
 def files(*names: str) -> Callable[[Folder], object]:
     def view(folder: Folder) -> object:
         found = [file for name in names for file in sorted(folder.path.glob(name)) if file.is_file()]
+        # A library's temporary name stays if it cannot be deleted.
+        found = [file for file in found if "#" not in file.name]
         return {str(file.relative_to(folder.path)): file.read_bytes() for file in found}
 
     return view

@@ -23,11 +23,14 @@ async fn a_crowd_shares_its_keys_files_and_proves_at_a_lower_priority_than_it_an
     let worker = Process::new(cluster.pid("worker-0") as i32).unwrap();
     // A thread of the blocking pool may end while they are listed. The reader of an executor's errors inherits its
     // priority from whichever thread starts it, and so does the brief thread of each layout.
-    let threads = worker.tasks().unwrap().filter_map(|thread| thread.ok()?.stat().ok());
-    for thread in threads.filter(|it| !matches!(&*it.comm, "stderr" | "layout")) {
-        let nice = if matches!(&*thread.comm, "prove" | "keys") { 19 } else { worker.stat().unwrap().nice };
-        assert_eq!(thread.nice, nice, "{}", thread.comm);
-    }
+    // A pool's thread sets its priority only once it runs.
+    eventually("each thread has the priority of its kind", async || {
+        let threads = worker.tasks().unwrap().filter_map(|thread| thread.ok()?.stat().ok());
+        let threads = Vec::from_iter(threads.filter(|it| !matches!(&*it.comm, "stderr" | "layout")));
+        let nice_of = |name: &str| if matches!(name, "prove" | "keys") { 19 } else { worker.stat().unwrap().nice };
+        threads.iter().any(|it| it.comm == "prove") && threads.iter().all(|it| it.nice == nice_of(&it.comm))
+    })
+    .await;
 
     // Stand-ins may still be adding keys to the folder, and then it cannot be deleted file by file.
     std::fs::rename(cluster.dir().join("shared"), cluster.dir().join("lost")).unwrap();
