@@ -98,3 +98,31 @@ async fn the_client_gets_its_own_bytes_saved_in_spite_of_a_bad_bit() {
         cluster.proof(id).await;
     }
 }
+
+/// The head of each body is refused while its rest has yet to be sent. More of them come than the queue has room for.
+#[tokio::test]
+async fn an_upload_that_is_refused_before_its_end_gets_an_answer_and_gives_its_room_back() {
+    let flags = "--circuit payments --slices 2 --rows-log2 15 --workers 1 --coordinators 3";
+    let cluster = Cluster::start(&format!("{flags} {ALWAYS_ADMIT}")).await;
+    let batch = cluster.generate(1);
+    let mut wrong = batch.to_vec();
+    wrong[0] ^= 1;
+    let (most, rest) = wrong.split_at(wrong.len() - 1);
+    // An upload with no digest is refused at once. By then, the one that began before it has most likely been judged too.
+    let until_refused = async |coordinator: &str| {
+        Upload::begin(&cluster, coordinator, most).await.answer().await.assert_is(400, "malformed");
+    };
+    for coordinator in cluster.names("coordinator") {
+        for (body, status) in [(&wrong[..], 400), (&batch[..], 503)].repeat(3) {
+            let (token, digest) = (cluster.token(), ContentDigest::of(body));
+            let headers =
+                format!("authorization: Bearer {token}\r\ntransfer-encoding: chunked\r\ncontent-digest: {digest}");
+            let mut upload = Upload::with_head(&cluster, &coordinator, "PUT /v1/batches/1", &headers).await;
+            upload.send(most).await;
+            until_refused(&coordinator).await;
+            upload.send(rest).await;
+            assert_eq!(upload.seal().await.status, status);
+        }
+    }
+    cluster.client.submit_as(1, batch, Rewind::No).await.unwrap();
+}
