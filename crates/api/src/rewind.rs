@@ -32,6 +32,12 @@ impl Rewind {
     }
 }
 
+impl From<bool> for Rewind {
+    fn from(rewinds: bool) -> Self {
+        if rewinds { Rewind::Yes } else { Rewind::No }
+    }
+}
+
 /// A state's words as a receipt spells them, with commas between.
 pub fn spell_state(state: &[[u8; 32]]) -> String {
     Vec::from_iter(state.iter().map(|word| format!("0x{}", hex::encode(word)))).join(",")

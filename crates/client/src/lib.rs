@@ -237,16 +237,22 @@ impl Client {
     /// Sends a batch until it is saved under the next id. Sending it again under the same `idempotency_key` gives the same
     /// id. Where order matters, use [`Client::submit_as`], or wait for each id before sending the next batch.
     pub async fn submit(&self, batch: Bytes, idempotency_key: &str) -> Result<Submitted, Error> {
-        self.submit_to(&self.in_queue("batches"), batch, idempotency_key).await
+        self.submit_with(batch, idempotency_key, Rewind::No).await
     }
 
     /// [`Client::submit`] for a batch that need not start where the last proof ended, as after a reorg.
     pub async fn submit_rewinding(&self, batch: Bytes, idempotency_key: &str) -> Result<Submitted, Error> {
-        self.submit_to(&self.in_queue("batches?rewind=true"), batch, idempotency_key).await
+        self.submit_with(batch, idempotency_key, Rewind::Yes).await
     }
 
-    async fn submit_to(&self, path: &str, batch: Bytes, idempotency_key: &str) -> Result<Submitted, Error> {
-        self.send_batch(&Request::batch(Method::POST, path, Body::Whole(batch)).with_key(idempotency_key)).await
+    /// [`Client::submit`] with any choice of rewinding.
+    pub async fn submit_with(&self, batch: Bytes, idempotency_key: &str, rewind: Rewind) -> Result<Submitted, Error> {
+        let path = self.in_queue(&format!("batches?{}", rewind.to_query()));
+        self.send_unnamed(Request::batch(Method::POST, &path, Body::Whole(batch)).with_key(idempotency_key)).await
+    }
+
+    async fn send_unnamed(&self, request: Request) -> Result<Submitted, Error> {
+        self.send_batch(&request).await.map_err(|error| request.doubt(error))
     }
 
     async fn send_batch(&self, request: &Request) -> Result<Submitted, Error> {

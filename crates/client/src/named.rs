@@ -65,9 +65,7 @@ impl Listed {
                     return Err(Error::WentBack { batch_id: client.at_least });
                 }
                 Err(Error::IdIsAhead { .. }) if had_earlier || has_earlier(&underway.borrow()) => {}
-                Err(refusal) if refusal.may_pass() && request.has_unanswered_copy() => {
-                    return Err(Error::InDoubt(format!("to one copy of the batch, {refusal}")));
-                }
+                Err(error) => return Err(request.doubt(error)),
                 Ok(submitted) if submitted.batch_id != batch_id => return Err(Error::confirms_another_request()),
                 answer => return answer,
             }

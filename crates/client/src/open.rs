@@ -6,14 +6,14 @@
 use reqwest::Method;
 
 use crate::request::{Body, Request};
-use crate::{BatchWriter, Client, Error, Submitted};
+use crate::{BatchWriter, Client, Error, Rewind, Submitted};
 
 impl Client {
     /// Opens a batch, to be sent as it is written. Poll or spawn the future at once, since it does the sending.
     ///
     /// The future ends as [`Client::submit`] does, and its patience counts from the seal. It may end before the seal
-    /// with an error, if the cluster can already tell that it will never take the batch. `rewind` is as in
-    /// [`Client::submit_rewinding`].
+    /// with an error, if the cluster can already tell that it will never take the batch. `rewind` is a [`Rewind`],
+    /// or a `bool` for the first two kinds.
     ///
     /// ```no_run
     /// # async fn send(client: tutti_client::Client, parts: Vec<bytes::Bytes>) -> Result<(), Box<dyn std::error::Error>> {
@@ -27,15 +27,15 @@ impl Client {
     /// # Ok(())
     /// # }
     /// ```
-    pub fn open_batch(
+    pub fn open_batch<R: Into<Rewind>>(
         &self,
         idempotency_key: &str,
-        rewind: bool,
-    ) -> (BatchWriter, impl Future<Output = Result<Submitted, Error>> + use<>) {
-        let path = self.in_queue(if rewind { "batches?rewind=true" } else { "batches" });
+        rewind: R,
+    ) -> (BatchWriter, impl Future<Output = Result<Submitted, Error>> + use<R>) {
+        let path = self.in_queue(&format!("batches?{}", rewind.into().to_query()));
         let (writer, body) = BatchWriter::new();
         let request = Request::batch(Method::POST, &path, Body::Open(body)).with_key(idempotency_key);
         let client = self.clone();
-        (writer, async move { client.send_batch(&request).await })
+        (writer, async move { client.send_unnamed(request).await })
     }
 }

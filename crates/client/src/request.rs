@@ -119,6 +119,14 @@ impl Request {
         self.has_unanswered_copy.load(Relaxed)
     }
 
+    /// A refusal that a later batch can change says nothing of a copy that may still arrive.
+    pub fn doubt(&self, error: Error) -> Error {
+        match error.may_pass() && self.has_unanswered_copy() {
+            true => Error::InDoubt(format!("to one copy of the batch, {error}")),
+            false => error,
+        }
+    }
+
     /// Notes an attempt, and says whether there has been an earlier one.
     pub fn note_attempt(&self) -> bool {
         self.was_attempted.swap(true, Relaxed)

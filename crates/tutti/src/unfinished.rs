@@ -14,6 +14,7 @@ use tutti_keys::Hash;
 use crate::private_folder;
 
 const KEY_CHARS: usize = 32;
+const NOTES: &str = "unfinished";
 
 pub fn random_key() -> String {
     format!("{:0KEY_CHARS$x}", rand::random::<u128>())
@@ -34,23 +35,40 @@ pub struct Note {
 impl Note {
     /// The note for sending `batch`, the contents of `file`. A file that has been written again is another batch, even with
     /// the same bytes. The note is in the user's cache, or else in the temporary folder.
-    pub fn open(file: &Path, batch: &[u8], queue: &str, rewinds: bool, token: &str) -> Result<Self> {
-        let submission = (file.canonicalize()?, file.metadata()?.modified()?, queue, rewinds);
+    ///
+    /// `None` means that no earlier run has left a note, and that none can be kept. An error means that one may have been left.
+    pub fn open(file: &Path, batch: &[u8], queue: &str, rewinds: bool, token: &str) -> Result<Option<Self>> {
+        let path = match file.canonicalize() {
+            // An open file need not have a name.
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            path => path?,
+        };
+        let submission = (path, file.metadata()?.modified()?, queue, rewinds);
         let name = Hash::of(format!("{submission:?} {}", Hash::of(batch)).as_bytes()).to_string();
         let holder = Hash::of(format!("{name} {token}").as_bytes()).to_string();
-        let cache = private_folder::cache().context("this user has no home folder");
         let temporary = std::env::temp_dir().join(format!("tutti-submit-{}", rustix::process::geteuid().as_raw()));
-        Self::open_in_either(cache.map(|cache| cache.join("submit")), &temporary, &name, &holder)
+        Self::open_in_either(private_folder::cache().map(|cache| cache.join("submit")), &temporary, &name, &holder)
     }
 
     /// The killed run may have had to use the second folder, though this run need not.
-    fn open_in_either(first: Result<PathBuf>, second: &Path, name: &str, holder: &str) -> Result<Self> {
-        if second.exists()
-            && let Ok(Some(note)) = notes_in(second).and_then(|folder| Self::inherit(&folder, name, holder))
-        {
-            return Ok(note);
+    fn open_in_either(first: Option<PathBuf>, second: &Path, name: &str, holder: &str) -> Result<Option<Self>> {
+        let cannot_use = |folder: &Path| format!("cannot use the notes in {}", folder.display());
+        let has_notes = |folder: &Path| has_notes(folder, name).with_context(|| cannot_use(folder));
+        if has_notes(second)? {
+            let note = notes_in(second).and_then(|folder| Self::inherit(&folder, name, holder));
+            if let Some(note) = note.with_context(|| cannot_use(second))? {
+                return Ok(Some(note));
+            }
         }
-        first.and_then(|first| Self::open_in(&first, name, holder)).or_else(|_| Self::open_in(second, name, holder))
+        for folder in first.as_deref().into_iter().chain([second]) {
+            let has_notes = has_notes(folder)?;
+            match Self::open_in(folder, name, holder) {
+                Ok(note) => return Ok(Some(note)),
+                Err(error) if has_notes => return Err(error.context(cannot_use(folder))),
+                Err(_) => {}
+            }
+        }
+        Ok(None)
     }
 
     /// A killed run's note with this token, whichever runs were beside that one.
@@ -110,9 +128,24 @@ impl Note {
 
 /// The check of a private folder fails if an entry goes meanwhile, so the notes are one level down.
 fn notes_in(folder: &Path) -> Result<PathBuf> {
-    let folder = private_folder::open(folder)?.join("unfinished");
+    let folder = private_folder::open(folder)?.join(NOTES);
     std::fs::create_dir_all(&folder)?;
     Ok(folder)
+}
+
+/// Whether any run has a note of this `name` in the folder. No run has used a folder that is out of reach or another user's.
+fn has_notes(folder: &Path, name: &str) -> std::io::Result<bool> {
+    use ErrorKind::{NotADirectory, NotFound, PermissionDenied};
+    let is_ours = match folder.metadata() {
+        Err(error) if matches!(error.kind(), NotFound | NotADirectory | PermissionDenied) => false,
+        found => found?.uid() == rustix::process::geteuid().as_raw(),
+    };
+    let entries = match is_ours.then(|| folder.join(NOTES).read_dir()) {
+        None => return Ok(false),
+        Some(Err(error)) if matches!(error.kind(), NotFound | NotADirectory) => return Ok(false),
+        Some(entries) => entries?.collect::<Result<Vec<_>, _>>()?,
+    };
+    Ok(entries.iter().any(|entry| entry.file_name().to_string_lossy().starts_with(name)))
 }
 
 /// A note's text, if it begins with a whole key.
@@ -139,8 +172,12 @@ fn find_left(
             Err(error) if error.kind() == ErrorKind::NotFound => continue,
             file => file?,
         };
-        if file.try_lock().is_ok()
-            && file.metadata()?.nlink() > 0
+        match file.try_lock() {
+            Ok(()) => {}
+            Err(TryLockError::WouldBlock) => continue,
+            Err(TryLockError::Error(error)) => return Err(error.into()),
+        }
+        if file.metadata()?.nlink() > 0
             && let Some(text) = read_if_whole(&mut file)?.filter(|text| is_wanted(&file_name, text))
         {
             return Ok(Some((entry.path(), file, text)));
@@ -238,17 +275,37 @@ mod tests {
     #[test]
     fn a_run_finds_the_key_of_one_that_was_killed_beside_another_or_in_the_second_folder() {
         let dir = tempfile::tempdir().unwrap();
-        let open = |first| Note::open_in_either(first, &dir.path().join("second"), "batch", "token").unwrap();
-        let first = || Ok(dir.path().join("first"));
+        let open = |first| Note::open_in_either(first, &dir.path().join("second"), "batch", "token").unwrap().unwrap();
+        let first = || Some(dir.path().join("first"));
         let (beside, killed) = (open(first()), open(first()));
         beside.finish().unwrap();
-        for killed in [killed, open(Err(anyhow::anyhow!("the disk is full")))] {
+        for killed in [killed, open(None)] {
             killed._lock.unlock().unwrap();
             let again = open(first());
             assert!(again.is_inherited && again.key == killed.key);
             again.finish().unwrap();
         }
         assert!(!open(first()).is_inherited);
+    }
+
+    #[test]
+    fn a_note_that_cannot_be_opened_is_an_error_and_gets_no_new_key() {
+        for is_in_first in [true, false] {
+            let dir = tempfile::tempdir().unwrap();
+            let (first, second) = (dir.path().join("first"), dir.path().join("second"));
+            let open = |first| Note::open_in_either(first, &second, "batch", "token");
+            let path = open(is_in_first.then(|| first.clone())).unwrap().unwrap().path;
+            std::fs::remove_file(&path).unwrap();
+            std::fs::create_dir(&path).unwrap(); // Not even root can open this for writing.
+            assert!(open(Some(first)).is_err());
+        }
+    }
+
+    #[test]
+    fn a_run_with_no_folder_for_notes_goes_on_without_one() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let nowhere = file.path().join("notes");
+        assert!(Note::open_in_either(Some(nowhere.clone()), &nowhere, "batch", "token").unwrap().is_none());
     }
 
     #[test]

@@ -41,6 +41,21 @@ use crate::roster::Roster;
 use crate::words::seconds;
 use crate::{Circuits, Filling, Traffic, files, logs, progress};
 
+const SET_BY_SCENARIO: [&str; 12] = [
+    "batches",
+    "warmups",
+    "every",
+    "queue",
+    "queues",
+    "fill",
+    "fault",
+    "files",
+    "fill_time",
+    "circuit",
+    "payments",
+    "blobs",
+];
+
 #[derive(clap::Args)]
 #[command(after_help = "Without --url it starts a cluster as `tutti up` does, in --dir or else a temporary folder.")]
 #[command(group = clap::ArgGroup::new("keeps_time").args(["every", "scenario"]))]
@@ -56,16 +71,15 @@ pub struct Options {
     every: Option<Duration>,
     /// Play the rollups and the faults in this file, such as bench/scenarios/sixteen-rollups.toml
     #[arg(long, value_name = "FILE")]
-    #[arg(conflicts_with_all = ["batches", "warmups", "every", "queue", "queues", "fill", "fault", "files"])]
-    #[arg(conflicts_with_all = ["fill_time", "circuit", "payments", "blobs"])]
+    #[arg(conflicts_with_all = SET_BY_SCENARIO)]
     scenario: Option<PathBuf>,
     /// Multiply the scenario's payments and its workers by this
-    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, requires = "scenario")]
+    #[arg(long, value_name = "FACTOR", default_value_t = 1.0, requires = "scenario", conflicts_with_all = SET_BY_SCENARIO)]
     scale: f64,
     /// Leave the scenario's faults out
     // Shows what the faults cost. Off, since a scenario's figures are meant to include them. Turn it on for the
     // figures to compare them with: journal/hollow-workers.md.
-    #[arg(long, requires = "scenario")]
+    #[arg(long, requires = "scenario", conflicts_with_all = SET_BY_SCENARIO)]
     calm: bool,
     /// Send to all these queues at once, and report each one's waits
     #[arg(long, value_name = "NAME", value_delimiter = ',', conflicts_with_all = ["queue", "files"])]
@@ -74,7 +88,7 @@ pub struct Options {
     // Shows what a fleet can do when its rollups take turns: eight queues kept the minute, against five that arrive
     // together. Off, since admission assumes the worst case. Turn it on to model senders that are really spread out:
     // journal/queues.md.
-    #[arg(long, requires_all = ["every", "queues"])]
+    #[arg(long, requires_all = ["every", "queues"], conflicts_with_all = ["scenario", "fault", "queue", "files"])]
     stagger: bool,
     /// Fill batches over this time, at an uneven rate, sending each as it fills. Their waits count from their seals
     // Measures batches that are sent while they fill, which wait 0.65 to 0.75 times as long from the end of their
@@ -87,7 +101,7 @@ pub struct Options {
     #[arg(default_value = "whole,100", requires = "fill_time")]
     fill: Vec<Upload>,
     /// Send or open the first timed batch at this Unix time, to keep step with faults that other machines inject
-    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "keeps_time")]
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "keeps_time", conflicts_with = "fault")]
     start_at: Option<Duration>,
     /// Faults for the batches to take in turn, each at a random moment, such as calm,pause,kill
     #[arg(long, value_enum, value_delimiter = ',', conflicts_with = "every")]

@@ -270,6 +270,37 @@ mod tests {
         }
     }
 
+    /// Clap waives a flag's requirement if a flag that conflicts with the required one is given. The first flag would then
+    /// be taken and have no effect.
+    #[test]
+    fn no_flag_is_taken_without_the_flags_that_it_requires() {
+        use clap::error::ErrorKind;
+        let (mut commands, mut waived) = (vec![Cli::command()], Vec::new());
+        while let Some(command) = commands.pop() {
+            commands.extend(command.get_subcommands().cloned());
+            let mut command = command.subcommand_required(false).arg_required_else_help(false).mut_args(|arg| {
+                let takes_values = arg.get_action().takes_values();
+                if takes_values { arg.value_parser(clap::value_parser!(String)) } else { arg }.required(false)
+            });
+            let spell = |arg: &clap::Arg| {
+                Some(format!("--{}{}", arg.get_long()?, if arg.get_action().takes_values() { "=1" } else { "" }))
+            };
+            let flags = Vec::from_iter(command.get_arguments().filter_map(spell));
+            let name = command.get_name().to_owned();
+            let mut parse = |flags: &[&String]| command.try_get_matches_from_mut([&[&name], flags].concat());
+            for flag in &flags {
+                let Err(error) = parse(&[flag]) else { continue };
+                let needed = error.get(clap::error::ContextKind::InvalidArg).map(ToString::to_string);
+                let needed = needed.filter(|_| error.kind() == ErrorKind::MissingRequiredArgument).unwrap_or_default();
+                let is_needed =
+                    |other: &str| needed.split([' ', '<', '>', '|', ',']).any(|it| other.split('=').next() == Some(it));
+                let waives = |other: &&String| !is_needed(other) && parse(&[flag, other]).is_ok();
+                waived.extend(flags.iter().filter(waives).map(|other| format!("{name} {flag} {other}")));
+            }
+        }
+        assert_eq!(waived, [""; 0]);
+    }
+
     fn parse(file: &str, line: &str) -> Result<clap::ArgMatches> {
         let path = tempfile::NamedTempFile::new()?;
         std::fs::write(&path, file)?;

@@ -54,10 +54,10 @@ pub struct Options {
 #[derive(clap::Args)]
 struct Sharing {
     /// Do only the K-th of N ranges of the jobs. Run one part on each machine, and then the command with no part
-    #[arg(long, value_name = "K/N", requires = "ceremony")]
+    #[arg(long, value_name = "K/N", requires = "ceremony", conflicts_with = "insecure_test_keys")]
     part: Option<Part>,
     /// Threads for making the keys [default: one for each core]
-    #[arg(long, value_name = "T", requires = "ceremony")]
+    #[arg(long, value_name = "T", requires = "ceremony", conflicts_with = "insecure_test_keys")]
     setup_threads: Option<NonZeroUsize>,
 }
 

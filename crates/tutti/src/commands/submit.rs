@@ -40,7 +40,7 @@ pub struct Options {
     #[arg(long)]
     rewind: bool,
     /// As --rewind, but only if the last proof ends at this state: its words as in a receipt, with commas between
-    #[arg(long, value_name = "STATE", value_parser = Rewind::from_words, requires = "id", conflicts_with = "rewind")]
+    #[arg(long, value_name = "STATE", value_parser = Rewind::from_words, conflicts_with = "rewind")]
     rewind_from: Option<Rewind>,
     /// A name for a batch that has no --id. Submitting it again under that name gives the same id [default: a random
     /// one, or that of a run on the same file that gave no answer]
@@ -97,15 +97,15 @@ impl Options {
 
     /// The outer error is that the batch could not be read. A file with no id gets a `note`, unless the user has another key.
     async fn send(&self, client: &Client, key: &str, note: &mut Option<Note>) -> Result<Result<Submitted, Error>> {
-        let rewind = self.rewind_from.clone().unwrap_or(if self.rewind { Rewind::Yes } else { Rewind::No });
+        let rewind = self.rewind();
         let path = self.file.clone();
         let Some(mut pipe) = blocking(move || pipes::reader(&path)).await? else {
             let batch = Bytes::from(files::read(&self.file)?);
             if self.id.is_none() && self.idempotency_key.is_none() {
-                *note = self.open_note(client, &batch, key);
+                *note = self.open_note(client, &batch, key)?;
             } else if self.id.is_none() {
                 // With an earlier run's key, this run's answer ends that one too.
-                let mut found = self.note_for(client, &batch);
+                let mut found = self.note_for(client, &batch).ok().flatten();
                 finish(found.take_if(|note| !note.is_inherited));
                 *note = found.filter(|note| note.key == key);
             }
@@ -115,14 +115,14 @@ impl Options {
             }
             while let Some(earlier) = note.as_ref().filter(|note| note.is_inherited && self.idempotency_key.is_none()) {
                 match self.resume(client, batch.clone(), &earlier.key).await {
-                    Ok((submitted, fate)) if is_to_send_anew(submitted.batch_id, &fate)? => {
+                    Ok((submitted, fate)) if is_to_send_anew(submitted.batch_id, &fate, &rewind)? => {
                         note.take().map_or(Ok(()), Note::finish).context("the batch was not sent anew")?;
-                        *note = self.open_note(client, &batch, key);
+                        *note = self.open_note(client, &batch, key)?;
                     }
                     resumed => return Ok(resumed.map(|(submitted, _)| submitted)),
                 }
             }
-            return Ok(self.post(client, batch, note.as_ref().map_or(key, |note| &note.key)).await);
+            return Ok(client.submit_with(batch, note.as_ref().map_or(key, |note| &note.key), rewind).await);
         };
         // The cluster may refuse such a key before the seal, when there is no whole batch to keep.
         if !is_valid_key(key) {
@@ -138,7 +138,7 @@ impl Options {
                 (writer, upload.left_future())
             }
             None => {
-                let (writer, upload) = client.open_batch(key, self.rewind);
+                let (writer, upload) = client.open_batch(key, rewind);
                 (writer, upload.right_future())
             }
         };
@@ -161,49 +161,58 @@ impl Options {
         Ok(submitted)
     }
 
-    fn note_for(&self, client: &Client, batch: &[u8]) -> Option<Note> {
-        let queue = self.connection.queue.as_deref().unwrap_or(tutti_records::DEFAULT_QUEUE);
-        Note::open(&self.file, batch, queue, self.rewind, client.token()).ok()
+    fn rewind(&self) -> Rewind {
+        self.rewind_from.clone().unwrap_or(self.rewind.into())
     }
 
-    fn open_note(&self, client: &Client, batch: &[u8], key: &str) -> Option<Note> {
-        let note = self.note_for(client, batch);
+    fn note_for(&self, client: &Client, batch: &[u8]) -> Result<Option<Note>> {
+        let queue = self.connection.queue.as_deref().unwrap_or(tutti_records::DEFAULT_QUEUE);
+        Note::open(&self.file, batch, queue, self.rewind() != Rewind::No, client.token())
+    }
+
+    fn open_note(&self, client: &Client, batch: &[u8], key: &str) -> Result<Option<Note>> {
+        let note = self.note_for(client, batch).context(
+            "cannot tell whether an earlier run has saved this file, so nothing was sent; \
+             mend the fault, or give --id or --idempotency-key",
+        )?;
         if note.is_none() {
             eprintln!(
                 "warning: no note of this run can be kept. If it is killed, repeat it with --idempotency-key {key}"
             );
         }
-        note
-    }
-
-    async fn post(&self, client: &Client, batch: Bytes, key: &str) -> Result<Submitted, Error> {
-        if self.rewind { client.submit_rewinding(batch, key).await } else { client.submit(batch, key).await }
+        Ok(note)
     }
 
     /// Sends the batch under an earlier run's key. It has a fate if that run has saved it.
     async fn resume(&self, client: &Client, batch: Bytes, key: &str) -> Result<(Submitted, Option<Fate>), Error> {
         let before = client.status().await?;
-        let submitted = self.post(client, batch, key).await?;
+        let submitted = client.submit_with(batch, key, self.rewind()).await?;
         let id = submitted.batch_id;
         let fate = if id <= before.last_accepted { Some(unfinished::fate(client, &before, id).await?) } else { None };
         Ok((submitted, fate))
     }
 }
 
-/// Only a batch that is known to be void is sent again, since a second copy with --rewind would abandon later proofs.
-fn is_to_send_anew(id: u64, fate: &Option<Fate>) -> Result<bool> {
-    match fate {
-        None => {}
-        Some(Fate::Stands) => eprintln!("An earlier run has saved this file, with the id {id}."),
-        Some(Fate::Void) => {
-            eprintln!("An earlier run's batch, {id}, has failed, or was cancelled or rewound. The file is sent anew.");
+/// Only a batch that is known to be void is sent again, and never with a rewind, which would abandon any later proofs.
+fn is_to_send_anew(id: u64, fate: &Option<Fate>, rewind: &Rewind) -> Result<bool> {
+    const VOID: &str = "has failed, or was cancelled or rewound";
+    let why = match fate {
+        None => return Ok(false),
+        Some(Fate::Stands) => {
+            eprintln!("An earlier run has saved this file, with the id {id}.");
+            return Ok(false);
         }
-        Some(Fate::Unknown(why)) => bail!(
-            "an earlier run has saved this file as batch {id}, but {why}. Nothing new was saved. \
-             To save the file a second time, give --id or a new --idempotency-key"
-        ),
-    }
-    Ok(matches!(fate, Some(Fate::Void)))
+        Some(Fate::Void) if *rewind == Rewind::No => {
+            eprintln!("An earlier run's batch, {id}, {VOID}. The file is sent anew.");
+            return Ok(true);
+        }
+        Some(Fate::Void) => &format!("that batch {VOID}, and a second rewind would abandon any later proofs"),
+        Some(Fate::Unknown(why)) => why,
+    };
+    bail!(
+        "an earlier run has saved this file as batch {id}, but {why}. Nothing new was saved. \
+         To save the file a second time, give --id or a new --idempotency-key"
+    )
 }
 
 fn finish(note: Option<Note>) {

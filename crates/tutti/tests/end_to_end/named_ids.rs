@@ -278,6 +278,44 @@ async fn a_rewind_is_saved_only_if_the_chain_ends_where_its_client_says() {
     // A repeat is not checked against the chain, which it has moved itself.
     assert_eq!(put(&cluster, "coordinator-0", &path, &batches[0]).await.id(), 4);
     fails_saying(&mut submit("--id 4".into()), "another choice of rewinding");
+
+    // With no id, from a file or a pipe, and with a key from a flag, from the environment or from nowhere.
+    let ways = ["first", "-"].into_iter().flat_map(|file| ["flag", "variable", "none"].map(|key| (file, key)));
+    for (id, (file, key)) in (4..).zip(ways) {
+        let submit = |state: &str| {
+            let mut command = cluster.tutti(&format!("submit {file} --wait --rewind-from {state}"));
+            match key {
+                "flag" => command.arg(format!("--idempotency-key={id}")),
+                "variable" => command.env("TUTTI_IDEMPOTENCY_KEY", id.to_string()),
+                _ => &mut command,
+            };
+            command.stdin(std::fs::File::open(cluster.dir().join("first")).unwrap());
+            command
+        };
+        fails_saying(&mut submit(&ends[1]), &format!("that of batch {id}, does not end"));
+        assert!(succeeds(&mut submit(&ends[0])).contains("published"));
+    }
+}
+
+#[tokio::test]
+async fn a_killed_rewind_that_is_run_again_abandons_no_later_proof() {
+    let cluster = Cluster::start(&format!("{PAYMENTS} {ALWAYS_ADMIT}")).await;
+    let batch = cluster.generate(1);
+    let submit = || {
+        let mut command = cluster.tutti("submit batch --rewind --wait");
+        command.env("XDG_CACHE_HOME", cluster.dir().join("cache"));
+        command
+    };
+    cluster.pause_workers();
+    let killed = Running(submit().spawn().unwrap());
+    eventually("it is saved", async || cluster.client.status().await.unwrap().last_accepted == 1).await;
+    drop(killed);
+    cluster.client.cancel(1).await.unwrap();
+    cluster.signal_workers(rustix::process::Signal::CONT);
+    cluster.client.submit_as(2, batch, Rewind::No).await.unwrap();
+    cluster.proof(2).await;
+    fails_saying(&mut submit(), "Nothing new was saved");
+    assert_eq!(cluster.client.status().await.unwrap().last_accepted, 2);
 }
 
 #[tokio::test]
