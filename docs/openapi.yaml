@@ -58,13 +58,13 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Acknowledgement" }
-        "400": { $ref: "#/components/responses/Problem", description: "The batch is malformed, or its upload broke off." }
+        "400": { $ref: "#/components/responses/Problem", description: "The batch is malformed." }
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NoSuchQueue" }
         "408":
           $ref: "#/components/responses/Problem"
-          description: The upload was open for the coordinator's --upload-time-max, or was silent for 10 s and another needed its room.
+          description: The upload broke off, or was open for the coordinator's --upload-time-max, or was silent for 10 s and another needed its room.
         "409": { $ref: "#/components/responses/Problem", description: "The chain does not end at `rewind-from`, and the answer has `last_proof`. Or a restore has left the chain's end unknown." }
         "413": { $ref: "#/components/responses/Problem", description: "The batch is over the circuit's capacity, or the coordinator's --batch-max." }
         "422":
@@ -95,11 +95,11 @@ paths:
           content:
             application/json:
               schema: { $ref: "#/components/schemas/Acknowledgement" }
-        "400": { $ref: "#/components/responses/Problem", description: "The id or the batch is malformed, or its upload broke off." }
+        "400": { $ref: "#/components/responses/Problem", description: "The id or the batch is malformed." }
         "401": { $ref: "#/components/responses/Problem" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "404": { $ref: "#/components/responses/NoSuchQueue" }
-        "408": { $ref: "#/components/responses/Problem", description: "The upload was open or silent for too long." }
+        "408": { $ref: "#/components/responses/Problem", description: "The upload broke off, or was open or silent for too long." }
         "409":
           $ref: "#/components/responses/Problem"
           description: >-
@@ -964,7 +964,7 @@ components:
         application/problem+json:
           schema: { $ref: "#/components/schemas/Problem" }
     Retry:
-      description: The cluster cannot do this now.
+      description: The cluster cannot do this now. A change that is no upload may have been made all the same.
       headers:
         Retry-After:
           required: true

@@ -2,10 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-/// The detail of the one 400 that is no fault of its request, as when a proxy has cut the body short.
-pub const UPLOAD_BROKE_OFF: &str = "batch not saved: the upload broke off; send it again";
-/// How the 404 for an id that has not been given out begins. Clients tell it from a gateway's by these words.
-pub const NO_SUCH_BATCH: &str = "no batch has id";
+/// The `source` of every problem that a coordinator states.
+pub const PROBLEM_SOURCE: &str = "tutti";
 
 /// The body of every error: a problem document, as RFC 9457 defines one.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,6 +18,9 @@ pub struct Problem {
     pub status: u16,
     /// What is wrong, and what to do.
     pub detail: String,
+    /// Always `tutti`. An error without it is a gateway's, and says nothing of the request, which may have got through.
+    #[serde(default)]
+    pub source: String,
     /// The queue's last id, if the request named an id that does not fit it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_accepted: Option<u64>,

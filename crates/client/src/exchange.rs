@@ -7,14 +7,15 @@ use std::error::Error as _;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use reqwest::{Method, RequestBuilder, Response, StatusCode, header};
+use reqwest::header::{self, HeaderMap};
+use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use rustls::CertificateError;
 use tokio::time::{Instant, sleep, sleep_until};
 use tutti_api::{
-    Acknowledgement, CONTENT_DIGEST, LEDGER_HEADER, NO_SUCH_BATCH, PREFIX_DIGEST, Problem, REPR_DIGEST, TICKET_HEADER,
-    UPLOAD_BROKE_OFF, UPLOAD_COMPLETE, UPLOAD_OFFSET,
+    CONTENT_DIGEST, LEDGER_HEADER, PREFIX_DIGEST, Problem, REPR_DIGEST, TICKET_HEADER, UPLOAD_COMPLETE, UPLOAD_OFFSET,
 };
 
+use crate::answer::Reply;
 use crate::progress::{CHUNK_BYTES, Progress};
 use crate::request::{Body, Request};
 use crate::resume::Skipped;
@@ -28,12 +29,9 @@ pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(24 * 3600);
 /// One attempt asks again with a newer ticket this often. Each means that another change has come first.
 const TICKETS_MAX: u32 = 8;
-/// Stands for any answer after which a resumed upload must be sent from its start. No coordinator gives it.
+/// Stands for a refusal after which a resumed upload must be sent from its start. No coordinator gives it.
 const NOT_RESUMED: u16 = 416;
 const ANSWER_BYTES_MAX: usize = 64 << 20;
-/// How a coordinator's 404s for a batch begin.
-const DENIALS: [&str; 3] = [NO_SUCH_BATCH, "there is no queue", "a queue's name has"];
-const NOT_TUTTI: &str = "that is not a Tutti coordinator's answer; check the URL, and any gateway in front of it";
 
 /// How one attempt ended without an answer.
 pub(crate) enum AttemptError {
@@ -62,6 +60,18 @@ pub(crate) enum AttemptError {
     /// No connection was made, so nothing was sent.
     Unreachable(String),
     Failed(String),
+    /// A gateway has answered. It may have passed the request on, and the pause that it asks for holds only for itself.
+    Foreign {
+        retry_after: Duration,
+        detail: String,
+    },
+}
+
+impl AttemptError {
+    /// Whether the request may have been acted on, or may yet be.
+    pub fn is_unanswered(&self) -> bool {
+        matches!(self, AttemptError::Failed(_) | AttemptError::Foreign { .. })
+    }
 }
 
 impl Client {
@@ -99,7 +109,7 @@ impl Client {
     }
 
     /// The headers of the answer, if that is a success.
-    pub(crate) async fn headers_of(&self, http: RequestBuilder) -> Option<header::HeaderMap> {
+    pub(crate) async fn headers_of(&self, http: RequestBuilder) -> Option<HeaderMap> {
         let mut response = self.of_its_ledger(http.send().await.ok()?).ok().filter(|it| it.status().is_success())?;
         while response.chunk().await.ok()?.is_some() {} // Only then does the connection serve again.
         Some(std::mem::take(response.headers_mut()))
@@ -149,12 +159,17 @@ impl Client {
         };
         let answer = async {
             let response = self.of_its_ledger(send(request, http).await?)?;
-            // The coordinator lacks those bytes after all, or a gateway does not pass the method on.
-            let is_refused = response.status().is_client_error() || response.status() == StatusCode::NOT_IMPLEMENTED;
-            if skipped.is_some() && is_refused && response.headers().get(UPLOAD_COMPLETE).is_none_or(|it| it != "?1") {
-                return Err(AttemptError::Rejected { status: NOT_RESUMED, detail: String::new() });
+            let (reply, headers) = read(request, response, progress).await?;
+            match (&reply, skipped) {
+                // The coordinator lacks those bytes after all.
+                (Reply::Problem(_), Some(_)) if headers.get(UPLOAD_COMPLETE).is_none_or(|it| it != "?1") => {
+                    return Err(AttemptError::Rejected { status: NOT_RESUMED, detail: String::new() });
+                }
+                // The gateway may not pass the method on.
+                (Reply::Foreign(_), Some(_)) => request.forget_attempts(),
+                _ => {}
             }
-            read(request, self.at_least, response, progress).await
+            judge(request, self.at_least, reply, &headers)
         };
         let too_late = async {
             request.sealed().await.map_err(AttemptError::Final)?;
@@ -169,7 +184,7 @@ impl Client {
         };
         tokio::select! {
             biased;
-            result = answer => result.map_err(|error| self.doubt_a_denial(request, error)),
+            result = answer => result,
             result = too_late => result,
         }
     }
@@ -183,19 +198,6 @@ impl Client {
                 response.url().origin().ascii_serialization()
             ))),
             _ => Ok(response),
-        }
-    }
-
-    /// A gateway may word its 404 as a problem document too. So only a coordinator's own words deny a batch.
-    fn doubt_a_denial(&self, request: &Request, error: AttemptError) -> AttemptError {
-        let is_of_batch = request.path.starts_with(&self.in_queue("batches")) && !request.path.ends_with("/timeline");
-        match error {
-            AttemptError::Rejected { status: 404, detail }
-                if is_of_batch && !DENIALS.iter().any(|words| detail.starts_with(words)) =>
-            {
-                AttemptError::Failed(format!("404, {detail}: {NOT_TUTTI}"))
-            }
-            error => error,
         }
     }
 }
@@ -216,10 +218,9 @@ async fn send(request: &Request, http: RequestBuilder) -> Result<Response, Attem
 
 async fn read(
     request: &Request,
-    at_least: u64,
     mut response: Response,
     progress: &Progress,
-) -> Result<Bytes, AttemptError> {
+) -> Result<(Reply, HeaderMap), AttemptError> {
     let mut body = Vec::new();
     while let Some(chunk) = response.chunk().await? {
         if body.len() + chunk.len() > ANSWER_BYTES_MAX {
@@ -228,45 +229,33 @@ async fn read(
         body.extend_from_slice(&chunk);
         progress.note_received();
     }
-    if let Some(error) = misfit(request, at_least, response.status(), &body) {
+    let headers = std::mem::take(response.headers_mut());
+    Ok((Reply::of(request.form, response.status(), &headers, body.into()), headers))
+}
+
+fn judge(request: &Request, at_least: u64, reply: Reply, headers: &HeaderMap) -> Result<Bytes, AttemptError> {
+    let retry_after = retry_after(headers).unwrap_or_default().clamp(RETRY_PAUSE, RETRY_AFTER_MAX);
+    let problem = match reply {
+        Reply::Success(body) => return Ok(body),
+        Reply::Foreign(detail) => return Err(AttemptError::Foreign { retry_after, detail }),
+        Reply::Problem(problem) => problem,
+    };
+    if let Some(error) = misfit(request, at_least, &problem) {
         return Err(AttemptError::Final(error));
     }
-    // No gateway's answer is final. It says nothing of the request, which may have got through, or may the next time.
-    let not_tuttis = |status: StatusCode| AttemptError::Failed(format!("{status}: {} ({NOT_TUTTI})", detail(&body)));
-    match response.status() {
-        status if status.is_success() => {
-            let is_awaited = match request.is_batch {
-                true => serde_json::from_slice::<Acknowledgement>(&body).is_ok(),
-                false => request.has_empty_answer == (status == StatusCode::NO_CONTENT),
-            };
-            if is_awaited { Ok(body.into()) } else { Err(not_tuttis(status)) }
-        }
-        status @ (StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) => Err(AttemptError::Refused {
-            everywhere: status == StatusCode::TOO_MANY_REQUESTS,
-            retry_after: retry_after(&response).unwrap_or_default().clamp(RETRY_PAUSE, RETRY_AFTER_MAX),
-            detail: detail(&body),
-        }),
-        status if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT => {
-            Err(AttemptError::Failed(format!("{status}: {}", detail(&body))))
-        }
-        status => match (status.as_u16(), serde_json::from_slice(&body)) {
-            (400, Ok(Problem { detail, .. })) if detail == UPLOAD_BROKE_OFF => Err(AttemptError::Failed(detail)),
-            (status @ (401 | 403), Ok(Problem { detail, .. })) => Err(AttemptError::Denied { status, detail }),
-            // A coordinator rejects a request with no other status.
-            (status @ (400 | 404 | 405 | 409 | 410 | 412 | 413 | 422), Ok(Problem { detail, .. })) => {
-                Err(AttemptError::Rejected { status, detail })
-            }
-            _ => Err(not_tuttis(status)),
-        },
-    }
+    let Problem { status, detail, .. } = problem;
+    Err(match status {
+        429 | 503 => AttemptError::Refused { everywhere: status == 429, retry_after, detail },
+        401 | 403 => AttemptError::Denied { status, detail },
+        400 | 404 | 405 | 409 | 410 | 412 | 413 | 422 => AttemptError::Rejected { status, detail },
+        _ => AttemptError::Failed(format!("{status}: {detail}")),
+    })
 }
 
 /// The error, if the answer is that the queue's ids or its chain are not as the request has them.
-fn misfit(request: &Request, at_least: u64, status: StatusCode, body: &[u8]) -> Option<Error> {
-    if status.is_success() {
-        return None;
-    }
-    let Problem { last_accepted, last_proof, .. } = serde_json::from_slice(body).ok()?;
+fn misfit(request: &Request, at_least: u64, problem: &Problem) -> Option<Error> {
+    let Problem { status, last_accepted, last_proof, .. } = *problem;
+    let status = StatusCode::from_u16(status).ok()?;
     match (status, request.batch_id, last_accepted) {
         (StatusCode::CONFLICT, Some(batch_id), Some(last_accepted)) if batch_id <= last_accepted => {
             Some(Error::IdIsTaken { batch_id, last_accepted })
@@ -283,18 +272,10 @@ fn misfit(request: &Request, at_least: u64, status: StatusCode, body: &[u8]) -> 
 }
 
 /// The header is a number of seconds or a date (RFC 9110, section 10.2.3).
-fn retry_after(response: &Response) -> Option<Duration> {
-    let value = response.headers().get(header::RETRY_AFTER)?.to_str().ok()?;
+fn retry_after(headers: &HeaderMap) -> Option<Duration> {
+    let value = headers.get(header::RETRY_AFTER)?.to_str().ok()?;
     let until_date = || httpdate::parse_http_date(value).ok()?.duration_since(SystemTime::now()).ok();
     value.parse().ok().map(Duration::from_secs).or_else(until_date)
-}
-
-/// The explanation in a problem document (RFC 9457), or the start of whatever came instead.
-fn detail(body: &[u8]) -> String {
-    match serde_json::from_slice::<Problem>(body) {
-        Ok(problem) => problem.detail,
-        Err(_) => Vec::from_iter(String::from_utf8_lossy(&body[..body.len().min(200)]).split_whitespace()).join(" "),
-    }
 }
 
 impl From<reqwest::Error> for AttemptError {

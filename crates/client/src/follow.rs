@@ -1,5 +1,6 @@
 //! Reading a queue's outcomes in order, and noticing if the cluster forgets one that was read.
 
+use crate::answer::json;
 use crate::request::Request;
 use crate::{Batch, Client, Error, POLL_PAUSE, POLL_TIME_MAX, State};
 
@@ -42,7 +43,7 @@ impl Follower {
     pub async fn wait(&self) -> Result<(), Error> {
         let client = self.client.at_least(self.client.at_least.max(self.after));
         let path = client.in_queue(&format!("outcomes?after={}&limit=1&wait={}", self.after, POLL_TIME_MAX.as_secs()));
-        let answer = client.send_hedged(&Request::long_poll(&path, POLL_TIME_MAX)).await?;
+        let answer = client.send_hedged(&Request::long_poll(&path, json::<Vec<Batch>>, POLL_TIME_MAX)).await?;
         if serde_json::from_slice::<Vec<Batch>>(&answer.body)?.is_empty() {
             tokio::time::sleep(POLL_PAUSE).await;
         }

@@ -102,13 +102,12 @@ impl Client {
                 }
                 Some((coordinator, result)) = in_flight.next() => {
                     progress.remove(&coordinator);
-                    // A 503 may come from a leader that was deposed while it wrote.
-                    let is_unsure =
-                        matches!(result, Err(AttemptError::Failed(_) | AttemptError::Refused { everywhere: false, .. }));
-                    is_in_doubt |= is_unsure && request.is_sealed();
-                    if matches!(result, Err(AttemptError::Failed(_))) && request.is_sealed() {
+                    if Result::as_ref(&result).is_err_and(AttemptError::is_unanswered) && request.is_sealed() {
                         request.note_unanswered_copy();
                     }
+                    // A 503 may come from a leader that was deposed while it wrote.
+                    let is_unsure = matches!(result, Err(AttemptError::Refused { everywhere: false, .. }));
+                    is_in_doubt |= is_unsure && request.is_sealed() || request.has_unanswered_copy();
                     let may_have_acted = request.method != Method::GET && (is_in_doubt || !in_flight.is_empty());
                     // A coordinator's own explanation is worth more than another's failure to connect.
                     denying.remove(&coordinator);
@@ -119,6 +118,12 @@ impl Client {
                     };
                     let (pause, detail) = match result {
                         Ok(body) => return Ok(self.prefer(request, coordinator, Answer { body, attempts, refusals })),
+                        Err(AttemptError::Rejected { status: status @ 409, detail }) if request.is_batch => {
+                            let body = hear_out(request, in_flight).await;
+                            let may_have_acted = is_in_doubt || request.has_unanswered_copy();
+                            let body = body.ok_or(Error::Rejected { status, detail, may_have_acted })?;
+                            return Ok(Answer { body, attempts, refusals });
+                        }
                         Err(AttemptError::Rejected { status, detail }) => {
                             return Err(Error::Rejected { status, detail, may_have_acted });
                         }
@@ -144,6 +149,7 @@ impl Client {
                             (DENIED_PAUSE, format!("{status}: {detail}"))
                         }
                         Err(AttemptError::Unreachable(detail) | AttemptError::Failed(detail)) => (RETRY_PAUSE, detail),
+                        Err(AttemptError::Foreign { retry_after, detail }) => (retry_after, detail),
                         Err(AttemptError::Refused { everywhere, retry_after, detail }) => {
                             refusals += 1;
                             if everywhere {
@@ -300,7 +306,7 @@ async fn hear_out(
     while let Ok(Some((_, result))) = timeout_at(deadline, in_flight.next()).await {
         match result {
             Ok(body) => return Some(body),
-            Err(AttemptError::Failed(_)) => request.note_unanswered_copy(),
+            Err(error) if error.is_unanswered() => request.note_unanswered_copy(),
             Err(_) => {}
         }
     }

@@ -128,7 +128,7 @@ impl Client {
 
     /// Asks once. `None` if the coordinator is not ready.
     async fn role_of(&self, coordinator: usize) -> Option<Option<Role>> {
-        let request = Request::get("readyz");
+        let request = Request::get("readyz", crate::answer::ok);
         let question = self.http_request(coordinator, &request, Method::GET, &request.path).timeout(PROBE_TIME_MAX);
         Some(self.headers_of(question).await?.get(ROLE_HEADER).and_then(|name| Role::named(name.as_bytes())))
     }

@@ -25,6 +25,7 @@
 //! # }
 //! ```
 
+mod answer;
 mod crawl;
 mod exchange;
 mod follow;
@@ -42,6 +43,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
+use answer::json;
 use bytes::Bytes;
 pub use follow::Follower;
 pub use open_body::BatchWriter;
@@ -148,7 +150,7 @@ pub enum Error {
     /// An open batch's writer was dropped before it sealed the batch.
     #[error("the batch was abandoned before its seal, so nothing was saved")]
     Abandoned,
-    /// The answer is not what this route returns.
+    /// The answer is for another request.
     #[error("the answer is not a Tutti coordinator's, so check the URL: {0}")]
     Malformed(#[from] serde_json::Error),
 }
@@ -266,11 +268,11 @@ impl Client {
     /// pruned or that a restore has lost, is rejected with 410.
     pub async fn cancel(&self, batch_id: u64) -> Result<(), Error> {
         // A copy of a request may arrive at any time, so none is sent for an id that a later batch could get.
-        match self.send_hedged(&Request::get(&self.in_queue(&format!("batches/{batch_id}")))).await {
+        match self.batch(batch_id).await {
             Ok(_) | Err(Error::Rejected { status: 410, .. }) => {}
             Err(error) => return Err(error),
         }
-        let request = Request::post(&self.in_queue(&format!("batches/{batch_id}/cancel")), Bytes::new());
+        let request = Request::post(&self.in_queue(&format!("batches/{batch_id}/cancel")), json::<Acknowledgement>);
         self.send_expecting(&request, Acknowledgement { batch_id }).await
     }
 
@@ -279,6 +281,7 @@ impl Client {
     pub async fn outcome(&self, batch_id: u64) -> Result<Batch, Error> {
         let request = Request::long_poll(
             &self.in_queue(&format!("batches/{batch_id}?wait={}", POLL_TIME_MAX.as_secs())),
+            json::<Batch>,
             POLL_TIME_MAX,
         );
         loop {
@@ -350,10 +353,13 @@ impl Client {
     pub async fn drain(&self, worker: &str) -> Result<(), Error> {
         // A name may hold any character, such as the slash in rack1/host2.
         let path = format!("v1/workers/{}/drain", utf8_percent_encode(worker, NON_ALPHANUMERIC));
-        self.send_expecting(&Request::change(Method::POST, &path), Draining { draining: worker.into() }).await
+        self.send_expecting(
+            &Request::change(Method::POST, &path, json::<Draining>),
+            Draining { draining: worker.into() },
+        )
+        .await
     }
 
-    /// A 200 alone confirms nothing: a gateway gives one with its sign-in page.
     async fn send_expecting<T: DeserializeOwned + PartialEq>(
         &self,
         request: &Request,
@@ -380,7 +386,7 @@ impl Client {
 
     async fn revoke_with(&self, worker: &str, query: &str) -> Result<tutti_api::Revoked, Error> {
         let worker = utf8_percent_encode(worker, NON_ALPHANUMERIC);
-        let request = Request::post(&format!("v1/workers/{worker}/revoke{query}"), Bytes::new());
+        let request = Request::post(&format!("v1/workers/{worker}/revoke{query}"), json::<tutti_api::Revoked>);
         Ok(serde_json::from_slice(&self.send_hedged(&request).await?.body)?)
     }
 
@@ -391,13 +397,13 @@ impl Client {
 
     /// The queue's current verifying key, as `0x` and hex. A removed queue keeps its last.
     pub async fn verifying_key(&self) -> Result<String, Error> {
-        let answer = self.send_hedged(&Request::get(&self.in_queue("key"))).await?;
+        let answer = self.send_hedged(&Request::get(&self.in_queue("key"), answer::keys)).await?;
         Ok(String::from_utf8_lossy(&answer.body).into())
     }
 
     /// The verifying key of each size of the queue's current keys, the smallest first.
     pub async fn verifying_keys(&self) -> Result<Vec<String>, Error> {
-        let answer = self.send_hedged(&Request::get(&self.in_queue("verifying-keys"))).await?;
+        let answer = self.send_hedged(&Request::get(&self.in_queue("verifying-keys"), answer::keys)).await?;
         Ok(String::from_utf8_lossy(&answer.body).lines().map(str::to_owned).collect())
     }
 
@@ -423,8 +429,8 @@ impl Client {
 
     async fn change_keys(&self, name: &str, step: &str) -> Result<(), Error> {
         let name = utf8_percent_encode(name, NON_ALPHANUMERIC);
-        let request = Request::change(Method::POST, &self.in_queue(&format!("keys/{name}/{step}")));
-        self.send_hedged(&request.with_empty_answer()).await.map(drop)
+        let request = Request::change(Method::POST, &self.in_queue(&format!("keys/{name}/{step}")), answer::empty);
+        self.send_hedged(&request).await.map(drop)
     }
 
     /// The path of one of this client's queue's routes, such as `status`.
@@ -439,17 +445,17 @@ impl Client {
 
     /// Any route that returns JSON, such as `v1/status`, as any type.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<T, Error> {
-        Ok(serde_json::from_slice(&self.send_hedged(&Request::get(path)).await?.body)?)
+        Ok(serde_json::from_slice(&self.send_hedged(&Request::get(path, json::<T>)).await?.body)?)
     }
 
     /// The coordinators that do not answer a liveness check.
     pub async fn unreachable(&self) -> Vec<Url> {
-        self.failing(Request::get("healthz")).await
+        self.failing(Request::get("healthz", answer::ok)).await
     }
 
     /// The coordinators that do not answer, or cannot use the ledger.
     pub async fn unready(&self) -> Vec<Url> {
-        self.failing(Request::get("readyz")).await
+        self.failing(Request::get("readyz", answer::ok)).await
     }
 
     async fn failing(&self, request: Request) -> Vec<Url> {

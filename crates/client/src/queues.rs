@@ -5,7 +5,7 @@ use reqwest::Method;
 use tutti_api::{Fit, Queue, Status};
 
 use crate::request::Request;
-use crate::{Client, Error};
+use crate::{Client, Error, answer};
 
 /// What is escaped in a name. The hyphen is not, since a queue's name is matched as it stands in the path.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-');
@@ -86,11 +86,12 @@ impl Client {
 
     /// Takes a queue out of service. One that has saved batches is rejected with 409.
     pub async fn remove_queue(&self, name: &str) -> Result<(), Error> {
-        self.send_hedged(&Request::change(Method::DELETE, &path_of(name)).with_empty_answer()).await.map(drop)
+        self.send_hedged(&Request::change(Method::DELETE, &path_of(name), answer::empty)).await.map(drop)
     }
 
     async fn change_queue(&self, method: Method, name: &str, settings: &QueueSettings) -> Result<Fit, Error> {
-        let request = Request::change(method, &format!("{}?{}", path_of(name), settings.to_query()));
+        let request =
+            Request::change(method, &format!("{}?{}", path_of(name), settings.to_query()), answer::json::<Fit>);
         Ok(serde_json::from_slice(&self.send_hedged(&request).await?.body)?)
     }
 }

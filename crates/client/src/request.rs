@@ -7,9 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
 use reqwest::Method;
-use tutti_api::ContentDigest;
+use tutti_api::{Acknowledgement, ContentDigest};
 
 use crate::Error;
+use crate::answer::{self, Form};
 use crate::open_body::OpenBody;
 
 /// How long a coordinator gets to answer before the next one is asked too.
@@ -30,8 +31,7 @@ pub(crate) struct Request {
     pub idempotency_key: Option<String>,
     /// How long the coordinator may hold the request open before it answers. Zero unless it is a long poll.
     pub long_poll_time: Duration,
-    /// Whether a coordinator's yes is a 204. Any other request's answer is known by its body.
-    pub has_empty_answer: bool,
+    pub form: Form,
     pub has_ticket: bool,
     has_unanswered_copy: AtomicBool,
     was_attempted: AtomicBool,
@@ -45,13 +45,13 @@ pub(crate) enum Body {
 }
 
 impl Request {
-    pub fn get(path: &str) -> Self {
-        Request::long_poll(path, Duration::ZERO)
+    pub fn get(path: &str, form: Form) -> Self {
+        Request::long_poll(path, form, Duration::ZERO)
     }
 
     /// A request that the coordinator holds open. It is sent to every coordinator at once, since a long wait does not
     /// show that one has failed.
-    pub fn long_poll(path: &str, long_poll_time: Duration) -> Self {
+    pub fn long_poll(path: &str, form: Form, long_poll_time: Duration) -> Self {
         let body = Body::Whole(Bytes::new());
         Request {
             method: Method::GET,
@@ -62,7 +62,7 @@ impl Request {
             batch_id: None,
             idempotency_key: None,
             long_poll_time,
-            has_empty_answer: false,
+            form,
             has_ticket: false,
             has_unanswered_copy: false.into(),
             was_attempted: false.into(),
@@ -75,16 +75,16 @@ impl Request {
             Body::Whole(bytes) => Some(ContentDigest::of(bytes)),
             Body::Open(_) => None,
         };
-        Request { method, body, is_batch: true, digest, ..Request::get(path) }
+        Request { method, body, is_batch: true, digest, ..Request::get(path, answer::json::<Acknowledgement>) }
     }
 
-    pub fn post(path: &str, body: Bytes) -> Self {
-        Request { method: Method::POST, body: Body::Whole(body), ..Request::get(path) }
+    pub fn post(path: &str, form: Form) -> Self {
+        Request { method: Method::POST, ..Request::get(path, form) }
     }
 
     /// A request with no body that changes something, and is safe to repeat until the next change.
-    pub fn change(method: Method, path: &str) -> Self {
-        Request { method, has_ticket: true, ..Request::get(path) }
+    pub fn change(method: Method, path: &str, form: Form) -> Self {
+        Request { method, has_ticket: true, ..Request::get(path, form) }
     }
 
     pub fn with_id(self, batch_id: u64) -> Self {
@@ -93,10 +93,6 @@ impl Request {
 
     pub fn with_key(self, idempotency_key: &str) -> Self {
         Request { idempotency_key: Some(idempotency_key.into()), ..self }
-    }
-
-    pub fn with_empty_answer(self) -> Self {
-        Request { has_empty_answer: true, ..self }
     }
 
     /// A URL resolves `.` and `..` even if they are escaped, and a gateway may drop an empty segment. A request with such
@@ -130,6 +126,11 @@ impl Request {
     /// Notes an attempt, and says whether there has been an earlier one.
     pub fn note_attempt(&self) -> bool {
         self.was_attempted.swap(true, Relaxed)
+    }
+
+    /// Makes the next attempt send the body from its start, as the first did.
+    pub fn forget_attempts(&self) {
+        self.was_attempted.store(false, Relaxed);
     }
 
     /// Replaces the coordinator that gets the next attempt, and gives the one before.

@@ -12,7 +12,8 @@ use tokio::net::TcpListener;
 use tokio::sync::{mpsc, oneshot};
 use tutti_client::{Client, Error, Url};
 
-const MALFORMED: (u16, &str) = (400, r#"{"title": "Bad Request", "status": 400, "detail": "no batch"}"#);
+const MALFORMED: (u16, &str) =
+    (400, r#"{"source": "tutti", "title": "Bad Request", "status": 400, "detail": "no batch"}"#);
 
 struct Coordinator {
     url: Url,
@@ -121,7 +122,8 @@ async fn after_a_refusal_or_a_failure_the_body_is_sent_from_its_start() {
         writer.write(status.to_string().into());
         written += &status.to_string();
         let Upload { mut body, answer, .. } = only.receives(&written).await;
-        answer.send((status, "{}")).unwrap();
+        let problem = format!(r#"{{"source": "tutti", "title": "", "status": {status}, "detail": ""}}"#);
+        answer.send((status, problem.leak())).unwrap();
         assert!(body.next().await.unwrap().is_err(), "the refused copy is broken off");
     }
     writer.seal();

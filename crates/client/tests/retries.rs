@@ -12,14 +12,19 @@ use tutti_client::{Client, Error, Rewind, State, Url};
 /// When each request came, and its idempotency key.
 type Seen = Arc<Mutex<Vec<(Instant, String)>>>;
 
-const GAP: (u16, &str) = (409, r#"{"title": "Conflict", "status": 409, "detail": "", "last_accepted": 5}"#);
-const NO_SUCH_BATCH: (u16, &str) = (404, r#"{"title": "Not Found", "status": 404, "detail": "no batch has id 7"}"#);
-const PRUNED: (u16, &str) = (410, r#"{"title": "Gone", "status": 410, "detail": ""}"#);
-const UNAUTHORIZED: (u16, &str) = (401, r#"{"title": "Unauthorized", "status": 401, "detail": ""}"#);
-const FORBIDDEN: (u16, &str) = (403, r#"{"title": "Forbidden", "status": 403, "detail": ""}"#);
+const GAP: (u16, &str) =
+    (409, r#"{"source": "tutti", "title": "Conflict", "status": 409, "detail": "", "last_accepted": 5}"#);
+const NO_SUCH_BATCH: (u16, &str) =
+    (404, r#"{"source": "tutti", "title": "Not Found", "status": 404, "detail": "no batch has id 7"}"#);
+const PRUNED: (u16, &str) = (410, r#"{"source": "tutti", "title": "Gone", "status": 410, "detail": ""}"#);
+const UNAUTHORIZED: (u16, &str) = (401, r#"{"source": "tutti", "title": "Unauthorized", "status": 401, "detail": ""}"#);
+const FORBIDDEN: (u16, &str) = (403, r#"{"source": "tutti", "title": "Forbidden", "status": 403, "detail": ""}"#);
+const BUSY: (u16, &str) = (429, r#"{"source": "tutti", "title": "", "status": 429, "detail": ""}"#);
+const DOWN: (u16, &str) = (503, r#"{"source": "tutti", "title": "", "status": 503, "detail": ""}"#);
+const LEDGER: (&str, &str) = ("tutti-ledger", "00000000000000010000000000000001");
 const SAVED: (u16, &str) = (202, r#"{"batch_id": 7}"#);
 
-/// Gives the answers in turn, and repeats the last. Every answer says `Retry-After: 1`.
+/// Gives the answers in turn, and repeats the last. Every answer names a ledger, and says `Retry-After: 1`.
 async fn scripted(script: &'static [(u16, &'static str)]) -> (Url, Seen) {
     let seen = Seen::default();
     let record = seen.clone();
@@ -28,7 +33,7 @@ async fn scripted(script: &'static [(u16, &'static str)]) -> (Url, Seen) {
         let (status, body) = script[record.len().min(script.len() - 1)];
         let key = headers.get("idempotency-key").map_or("", |key| key.to_str().unwrap());
         record.push((Instant::now(), key.to_owned()));
-        (StatusCode::from_u16(status).unwrap(), [("retry-after", "1")], body)
+        (StatusCode::from_u16(status).unwrap(), [("retry-after", "1"), LEDGER], body)
     };
     let (url, listener) = silent().await;
     tokio::spawn(
@@ -50,7 +55,7 @@ fn client(urls: &[&Url]) -> Client {
 
 #[tokio::test]
 async fn a_refused_batch_is_sent_again_with_its_key_after_the_hinted_time() {
-    let (url, seen) = scripted(&[(503, "{}"), SAVED]).await;
+    let (url, seen) = scripted(&[DOWN, SAVED]).await;
     let submitted = client(&[&url]).submit("batch".into(), "key").await.unwrap();
     assert_eq!((submitted.batch_id, submitted.refusals, submitted.attempts), (7, 1, 2));
     let seen = seen.lock().unwrap();
@@ -69,7 +74,7 @@ async fn a_date_in_retry_after_is_honoured() {
     let (url, listener) = silent().await;
     tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
     let submitted = client(&[&url]).submit("batch".into(), "key").await.unwrap();
-    assert!(submitted.refusals <= 1, "{submitted:?}");
+    assert!(submitted.attempts <= 2, "{submitted:?}");
 }
 
 #[tokio::test]
@@ -107,8 +112,8 @@ async fn a_gap_is_not_final_while_another_copy_of_the_batch_waits() {
 #[tokio::test]
 async fn a_gap_leaves_a_batch_in_doubt_if_a_copy_got_no_answer() {
     let ((paused, _listener), (broken, _)) = (silent().await, scripted(&[(502, "")]).await);
-    let (refusing, _) = scripted(&[GAP]).await;
-    for first in [paused, broken] {
+    let ((refusing, _), (timed_out, _)) = (scripted(&[GAP]).await, scripted(&[(503, "<html>")]).await);
+    for first in [paused, broken, timed_out] {
         let answer = client(&[&first, &refusing]).submit_as(7, "batch".into(), Rewind::No).await;
         assert!(matches!(&answer, Err(Error::InDoubt(why)) if why.contains("last id given out is 5")), "{answer:?}");
     }
@@ -116,7 +121,7 @@ async fn a_gap_leaves_a_batch_in_doubt_if_a_copy_got_no_answer() {
 
 #[tokio::test]
 async fn a_full_backlog_is_honoured_at_every_coordinator() {
-    let (full, refused) = scripted(&[(429, "{}")]).await;
+    let (full, refused) = scripted(&[BUSY]).await;
     let (other, saved) = scripted(&[SAVED]).await;
     client(&[&full, &other]).submit("batch".into(), "key").await.unwrap();
     assert!(saved.lock().unwrap()[0].0 - refused.lock().unwrap()[0].0 >= Duration::from_secs(1));
@@ -146,15 +151,18 @@ async fn a_long_upload_that_has_stalled_is_sent_to_the_next_coordinator_with_its
 #[tokio::test]
 async fn an_upload_that_broke_off_on_its_way_is_sent_again() {
     const BROKE_OFF: &str =
-        r#"{"title":"Bad Request","status":400,"detail":"batch not saved: the upload broke off; send it again"}"#;
-    let (url, _) = scripted(&[(400, BROKE_OFF), SAVED]).await;
+        r#"{"source":"tutti","title":"","status":408,"detail":"batch not saved: the upload broke off; send it again"}"#;
+    let (url, _) = scripted(&[(408, BROKE_OFF), SAVED]).await;
     assert_eq!(client(&[&url]).submit("batch".into(), "key").await.unwrap().attempts, 2);
 }
 
 #[tokio::test]
 async fn a_rejection_is_final_and_explained() {
-    let (url, seen) =
-        scripted(&[(422, r#"{"title": "Unprocessable", "status": 422, "detail": "another circuit"}"#)]).await;
+    let (url, seen) = scripted(&[(
+        422,
+        r#"{"source": "tutti", "title": "Unprocessable", "status": 422, "detail": "another circuit"}"#,
+    )])
+    .await;
     let error = client(&[&url]).submit("batch".into(), "key").await.unwrap_err();
     assert!(matches!(error, Error::Rejected { status: 422, detail, .. } if detail == "another circuit"));
     assert_eq!(seen.lock().unwrap().len(), 1);
@@ -225,14 +233,9 @@ async fn patience_ends() {
 }
 
 #[tokio::test]
-async fn a_stranger_s_answer_is_an_error() {
-    let (url, _) = scripted(&[(200, "<html>")]).await;
-    assert!(matches!(client(&[&url]).status().await, Err(Error::Malformed(_))));
-}
-
-#[tokio::test]
 async fn a_rejection_keeps_the_doubt_of_an_earlier_attempt() {
-    const TOO_LARGE: (u16, &str) = (413, r#"{"title": "Too Large", "status": 413, "detail": "too large"}"#);
+    const TOO_LARGE: (u16, &str) =
+        (413, r#"{"source": "tutti", "title": "Too Large", "status": 413, "detail": "too large"}"#);
     let is_in_doubt = async |first: &Url, script| {
         let (second, _) = scripted(script).await;
         let error = client(&[first, &second]).submit("batch".into(), "key").await.unwrap_err();
@@ -242,9 +245,9 @@ async fn a_rejection_keeps_the_doubt_of_an_earlier_attempt() {
     let (paused, _listener) = silent().await;
     assert!(is_in_doubt(&paused, &[TOO_LARGE]).await);
     assert!(is_in_doubt(&scripted(&[(502, "the answer was lost")]).await.0, &[TOO_LARGE]).await);
-    assert!(is_in_doubt(&scripted(&[(503, "the leader changed"), UNAUTHORIZED]).await.0, &[UNAUTHORIZED]).await);
+    assert!(is_in_doubt(&scripted(&[DOWN, UNAUTHORIZED]).await.0, &[UNAUTHORIZED]).await);
 
-    let (only, _) = scripted(&[(429, "{}"), TOO_LARGE]).await;
+    let (only, _) = scripted(&[BUSY, TOO_LARGE]).await;
     let error = client(&[&only]).submit("batch".into(), "key").await.unwrap_err();
     assert_eq!(error.to_string(), "the cluster answered 413: too large");
 }
@@ -273,7 +276,8 @@ async fn a_gateway_with_no_route_denies_no_batch() {
 
 #[tokio::test]
 async fn no_gateways_answer_ends_a_batch() {
-    const CUT_OFF: (u16, &str) = (499, r#"{"title": "Client Closed Request", "status": 499, "detail": ""}"#);
+    const CUT_OFF: (u16, &str) =
+        (499, r#"{"source": "tutti", "title": "Client Closed Request", "status": 499, "detail": ""}"#);
     const PAGES: [(u16, &str); 9] =
         [(499, ""), CUT_OFF, (400, "<html>"), (401, ""), (403, ""), (413, ""), (302, ""), (200, "<html>"), SAVED];
     let whole = client(&[&scripted(&PAGES).await.0]).submit("batch".into(), "key").await.unwrap();
@@ -285,7 +289,8 @@ async fn no_gateways_answer_ends_a_batch() {
 /// The repeat of a saved batch was damaged on its way, and so looked like another batch.
 #[tokio::test]
 async fn an_open_batch_is_sent_twice_before_its_id_counts_as_taken() {
-    const TAKEN: (u16, &str) = (409, r#"{"title": "Conflict", "status": 409, "detail": "", "last_accepted": 7}"#);
+    const TAKEN: (u16, &str) =
+        (409, r#"{"source": "tutti", "title": "Conflict", "status": 409, "detail": "", "last_accepted": 7}"#);
     let send = async |script| {
         let (writer, upload) = client(&[&scripted(script).await.0]).open_batch_as(7, Rewind::No);
         writer.seal();
@@ -417,10 +422,110 @@ fn a_ca_file_with_no_certificate_is_refused() {
 
 #[tokio::test]
 async fn a_queue_that_is_unknown_or_misnamed_is_not_asked_for_again() {
-    const UNKNOWN: &str = r#"{"title": "Not Found", "status": 404, "detail": "there is no queue `a`"}"#;
-    const MISNAMED: &str = r#"{"title": "Not Found", "status": 404, "detail": "a queue's name has 1 to 32 letters"}"#;
+    const UNKNOWN: &str =
+        r#"{"source": "tutti", "title": "Not Found", "status": 404, "detail": "there is no queue `a`"}"#;
+    const MISNAMED: &str =
+        r#"{"source": "tutti", "title": "Not Found", "status": 404, "detail": "a queue's name has 1 to 32 letters"}"#;
     let (url, _) = scripted(&[(404, UNKNOWN), (404, MISNAMED)]).await;
     for _ in 0..2 {
         assert!(matches!(client(&[&url]).batch(7).await, Err(Error::Rejected { status: 404, .. })));
+    }
+}
+
+/// What a gateway may say, with any status: pages, JSON, and a problem document of its own.
+fn gateways_bodies(status: u16) -> [String; 6] {
+    let problem = format!(
+        r#"{{"type": "about:blank", "title": "", "status": {status}, "detail": "no batch has id 7", "last_accepted": 7}}"#
+    );
+    ["".into(), "<html>Back soon</html>".into(), "{}".into(), "[]".into(), r#"{"status": "ok"}"#.into(), problem]
+}
+
+/// A coordinator's denial follows each such answer, and must be what ends the call.
+#[tokio::test]
+async fn no_answer_of_a_gateways_ends_any_call() {
+    type Call = fn(Client) -> futures::future::BoxFuture<'static, Result<(), Error>>;
+    macro_rules! calls {
+        ($client:ident: $($call:expr,)*) => {
+            [$((stringify!($call), (|$client| Box::pin(async move { $call.await.map(drop) })) as Call)),*]
+        };
+    }
+    let calls = calls![client:
+        client.submit("batch".into(), "key"),
+        client.submit_as(7, "batch".into(), Rewind::No),
+        { let (writer, upload) = client.open_batch("key", false); writer.seal(); upload },
+        client.batch(7),
+        client.outcome(7),
+        client.outcomes_after(0),
+        client.follow(0).wait(),
+        client.cancel(7),
+        client.last_proof(),
+        client.at_least(9).status(),
+        client.snapshot(),
+        client.timeline(7),
+        client.drain("worker"),
+        client.revoke("worker"),
+        client.key_sets(),
+        client.verifying_key(),
+        client.verifying_keys(),
+        client.add_keys("keys"),
+        client.switch_keys("keys", false),
+        client.remove_keys("keys"),
+        client.queues(),
+        client.add_queue("queue", &Default::default()),
+        client.set_queue("queue", &Default::default()),
+        client.remove_queue("queue"),
+        client.get::<serde_json::Value>("v1/status"),
+    ];
+    let statuses =
+        [200, 202, 204, 302, 400, 401, 403, 404, 405, 408, 409, 410, 412, 413, 422, 429, 499, 500, 502, 503, 504];
+    for (name, call) in calls {
+        let answers = statuses.iter().flat_map(|&status| gateways_bodies(status).map(|body| (status, body)));
+        let tries = answers.map(async |(status, body)| {
+            let what = format!("{name}: {status} {body}");
+            let first = Arc::new(Mutex::new(Some((status, body))));
+            let answer = async move || {
+                let (status, body) = first.lock().unwrap().take().unwrap_or((UNAUTHORIZED.0, UNAUTHORIZED.1.into()));
+                (StatusCode::from_u16(status).unwrap(), body)
+            };
+            let (url, listener) = silent().await;
+            let routes = axum::Router::new().route("/readyz", axum::routing::get("")).fallback(answer);
+            let server = tokio::spawn(axum::serve(listener, routes).into_future());
+            let ended = call(client(&[&url]).with_patience(Duration::from_secs(600))).await;
+            server.abort();
+            let Err(Error::Rejected { status: 401, detail, may_have_acted }) = ended else {
+                panic!("{what}: {ended:?}")
+            };
+            assert!(detail.is_empty() && (may_have_acted || !name.contains("submit")), "{what}");
+        });
+        futures::future::join_all(tries).await;
+    }
+}
+
+#[tokio::test]
+async fn a_gateways_hint_holds_up_no_other_coordinator() {
+    let (gateway, listener) = silent().await;
+    let limit = async || (StatusCode::TOO_MANY_REQUESTS, [("retry-after", "3600")]);
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(limit)).into_future());
+    client(&[&gateway, &scripted(&[SAVED]).await.0]).submit("batch".into(), "key").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_batch_is_sent_whole_after_any_answer_of_a_gateways_to_its_rest() {
+    for status in [StatusCode::METHOD_NOT_ALLOWED, StatusCode::BAD_GATEWAY, StatusCode::SERVICE_UNAVAILABLE] {
+        let methods = Arc::new(Mutex::new(Vec::new()));
+        let answer = async move |method: Method, _: axum::body::Bytes| {
+            let mut methods = methods.lock().unwrap();
+            methods.push(method.clone());
+            let (status, body) = match method {
+                Method::GET => (StatusCode::NO_CONTENT, ""),
+                Method::PUT if methods.contains(&Method::PATCH) => (StatusCode::ACCEPTED, SAVED.1),
+                _ => (status, ""),
+            };
+            (status, [("upload-offset", "1000")], body)
+        };
+        let (url, listener) = silent().await;
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+        let batch = vec![0; tutti_client::api::RESUMABLE_BYTES_MIN];
+        client(&[&url]).submit_as(7, batch.into(), Rewind::No).await.unwrap();
     }
 }

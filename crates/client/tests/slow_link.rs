@@ -94,7 +94,7 @@ async fn read_slowly(stalls: bool) -> Result<Vec<Batch>, Error> {
     let answer = async {
         let (mut connection, part) = (listener.accept().await.unwrap().0, vec![b' '; PART_BYTES]);
         connection.readable().await.unwrap();
-        let head = format!("HTTP/1.1 200 \r\ncontent-length: {}\r\n\r\n", 3 * PART_BYTES + 2);
+        let head = format!("HTTP/1.1 200 \r\ntutti-ledger: 1\r\ncontent-length: {}\r\n\r\n", 3 * PART_BYTES + 2);
         connection.write_all(head.as_bytes()).await?;
         for _ in 0..3 {
             // In pieces, so that the client runs in between, however large its buffer has grown.

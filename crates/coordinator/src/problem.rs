@@ -98,8 +98,9 @@ impl Problem {
         Problem::unavailable("this coordinator's memory is damaged, and it will restart; ask another").public()
     }
 
+    /// Any link on its way may be at fault, so this is not final.
     pub fn upload_broke_off() -> Self {
-        Problem::bad_request(tutti_api::UPLOAD_BROKE_OFF)
+        Problem::new(StatusCode::REQUEST_TIMEOUT, "batch not saved: the upload broke off; send it again")
     }
 
     /// The refusal of a resumed upload, which says nothing of its batch.
@@ -141,6 +142,7 @@ impl IntoResponse for Problem {
             title: self.status.canonical_reason().unwrap_or_default().into(),
             status: self.status.as_u16(),
             detail: self.public_detail().into(),
+            source: tutti_api::PROBLEM_SOURCE.into(),
             last_accepted,
             last_proof,
         };

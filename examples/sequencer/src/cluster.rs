@@ -36,8 +36,8 @@ impl Cluster {
     pub async fn identified(self) -> Result<Cluster> {
         match self.client()?.status().await {
             Ok(status) => Ok(Cluster { ledger: Some(status.ledger_id), ..self }),
-            // There is no such queue there, or no coordinator, so there is no batch to mistake either.
-            Err(Error::Rejected { .. } | Error::Malformed(_)) => Ok(self),
+            // There is no such queue there, so there is no batch to mistake either.
+            Err(Error::Rejected { .. }) => Ok(self),
             Err(error) => Err(error.into()),
         }
     }

@@ -640,11 +640,15 @@ fn a_cluster_that_has_lost_its_ledger_stops_it(rollup: &Rollup) {
     succeeds(rollup.sequencer("make-up --blocks 1 --payments 1"));
     let last_id = read_json(&rollup.receipt(12))["batch_id"].as_u64().unwrap();
     let runtime = tokio::runtime::Runtime::new().unwrap();
-    let gap = json!({ "title": "Conflict", "status": 409, "detail": "", "last_accepted": last_id - 1 });
+    let gap =
+        json!({ "source": "tutti", "title": "Conflict", "status": 409, "detail": "", "last_accepted": last_id - 1 });
     let lost = json!({ "batch_id": last_id + 1, "state": "failed", "reason": "", "lost": true });
     for (status, body, words) in [(409, gap, "has gone back"), (200, lost, "may have been proven")] {
         let answer = (axum::http::StatusCode::from_u16(status).unwrap(), body.to_string());
-        let routes = axum::Router::new().fallback(async move |_: axum::body::Bytes| answer);
+        let no_status = json!({ "source": "tutti", "title": "", "status": 404, "detail": "" }).to_string();
+        let no_status = axum::routing::get((axum::http::StatusCode::NOT_FOUND, no_status));
+        let routes = axum::Router::new().route("/v1/queues/default/status", no_status);
+        let routes = routes.fallback(async move |_: axum::body::Bytes| answer);
         let listener = runtime.block_on(tokio::net::TcpListener::bind("127.0.0.1:0")).unwrap();
         let run = format!("run --url http://{} --token-file token --key {KEY}", listener.local_addr().unwrap());
         runtime.spawn(axum::serve(listener, routes).into_future());

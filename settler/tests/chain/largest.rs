@@ -24,12 +24,16 @@ pub async fn settles_after_pruned_outcomes(rollup: &Rollup) {
 async fn pruned_queue(batch: Value, mut status: Value) -> String {
     status["last_pruned"] = 8.into();
     let page = json!([batch]);
-    let gone = (StatusCode::GONE, Json(json!({ "title": "Gone", "status": 410, "detail": "pruned" })));
+    let gone =
+        (StatusCode::GONE, Json(json!({ "source": "tutti", "title": "Gone", "status": 410, "detail": "pruned" })));
     let pruned_batch = get(gone.clone());
-    let outcomes = async move |uri: Uri| match uri.query() {
-        Some("after=8") => (StatusCode::OK, Json(page)),
-        Some("after=9") => (StatusCode::OK, Json(json!([]))),
-        _ => gone,
+    let outcomes = async move |uri: Uri| {
+        let answer = match uri.query() {
+            Some("after=8") => (StatusCode::OK, Json(page)),
+            Some("after=9") => (StatusCode::OK, Json(json!([]))),
+            _ => gone,
+        };
+        ([("tutti-ledger", "1")], answer)
     };
     let routes = Router::new()
         .route("/v1/queues/default/outcomes", get(outcomes))
@@ -38,7 +42,7 @@ async fn pruned_queue(batch: Value, mut status: Value) -> String {
         .route("/v1/queues/default/status", get(Json(status)))
         .fallback((
             StatusCode::NOT_FOUND,
-            Json(json!({ "title": "Not Found", "status": 404, "detail": "no batch has id 10" })),
+            Json(json!({ "source": "tutti", "title": "Not Found", "status": 404, "detail": "no batch has id 10" })),
         ));
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let url = format!("http://{}", listener.local_addr().unwrap());

@@ -86,7 +86,7 @@ impl Queue {
     fn answer(&self, uri: &Uri, headers: &HeaderMap) -> (StatusCode, Json<Value>) {
         let problem = |status: StatusCode| {
             let detail = if status == StatusCode::NOT_FOUND { "no batch has id" } else { "" };
-            (status, Json(json!({ "title": "", "status": status.as_u16(), "detail": detail })))
+            (status, Json(json!({ "source": "tutti", "title": "", "status": status.as_u16(), "detail": detail })))
         };
         if let Some(status) = self.pruned_status.as_ref().filter(|_| uri.path().ends_with("status")) {
             return (StatusCode::OK, Json(status.clone()));
@@ -110,8 +110,9 @@ impl<'a> Stage<'a> {
         let (chain, queue) = (chain(rollup).await, Arc::<Mutex<Queue>>::default());
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (queue_url, served) = (format!("http://{}", listener.local_addr().unwrap()), queue.clone());
-        let routes = Router::new()
-            .fallback(async move |uri: Uri, headers: HeaderMap| served.lock().unwrap().answer(&uri, &headers));
+        let routes = Router::new().fallback(async move |uri: Uri, headers: HeaderMap| {
+            ([("tutti-ledger", "1")], served.lock().unwrap().answer(&uri, &headers))
+        });
         tokio::spawn(axum::serve(listener, routes).into_future());
         let (gateway, folder) = (Gateway::start(&chain.url).await, tempfile::tempdir().unwrap());
         Stage { rollup, chain, gateway, folder, queue, queue_url }

@@ -3,7 +3,7 @@
 
 use axum::Json;
 use axum::http::StatusCode;
-use tutti_api::{Acknowledgement, NO_SUCH_BATCH};
+use tutti_api::Acknowledgement;
 use tutti_ledger::Error;
 use tutti_records::{Cancel, Cancellation, Outcome, Request};
 
@@ -40,6 +40,6 @@ pub(super) async fn cancel(call: Call, leader: Leading) -> Answer<Json<Acknowled
             Some(deleted @ Outcome::Deleted { .. }) => crate::outcome::for_clients(id, deleted).and(Err(in_doubt)),
             Some(Outcome::Lost(_)) | None => Err(in_doubt),
         },
-        Cancellation::NoSuchBatch => Err(Problem::not_found(format!("{NO_SUCH_BATCH} {id}"))),
+        Cancellation::NoSuchBatch => Err(Problem::not_found(format!("no batch has id {id}"))),
     }
 }

@@ -1,13 +1,14 @@
 //! Finding the leader, and passing requests on to it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::{self, HeaderValue, StatusCode};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -123,6 +124,7 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
         *stage.lock() = Stage::Here(Some(began.elapsed()));
         view
     };
+    let is_in_doubt = AtomicBool::new(false);
     let answer = async {
         loop {
             let tried = route(node)?;
@@ -144,7 +146,10 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
                         request = request.header(TICKET_HEADER, ticket);
                     }
                     *stage.lock() = Stage::Relayed;
-                    if let Ok(response) = ask(&call, &leader, request, Body::empty()).await {
+                    let was_in_doubt = is_in_doubt.swap(true, Relaxed);
+                    let answer = ask(&call, &leader, request, Body::empty()).await;
+                    is_in_doubt.store(was_in_doubt || matches!(answer, Err(Unanswered::InDoubt)), Relaxed);
+                    if let Ok(response) = answer {
                         return Ok(response);
                     }
                     *stage.lock() = Stage::Seeking;
@@ -154,11 +159,17 @@ pub(super) async fn to_leader(call: Call, _: Request, next: Next) -> Answer<Resp
             until_rerouted(node, tried.as_ref()).await;
         }
     };
-    tokio::select! {
+    let response = tokio::select! {
         biased;
-        answer = call.caller.share.leader.in_turn(answer) => answer,
-        () = until_overdue(node, &stage) => Err(no_leader()),
+        answer = call.caller.share.leader.in_turn(answer) => answer.into_response(),
+        () = until_overdue(node, &stage) => no_leader().into_response(),
+    };
+    // A refusal speaks only for its own try, and may be due to the very change that an earlier try has made.
+    if !call.head.method.is_safe() && !response.status().is_success() && is_in_doubt.load(Relaxed) {
+        let detail = "the leader's answer was lost, so the change may have been made; look, or send it again";
+        return Err(Problem::unavailable(detail).public());
     }
+    Ok(response)
 }
 
 /// A leader that waits for a slow archive is not missing. Only it knows how slow its own is, so a standby leaves the limit to it.

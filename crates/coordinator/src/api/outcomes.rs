@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::{StreamExt, stream};
 use serde::Deserialize;
 use tokio::time::timeout;
-use tutti_api::{self as api, Batch, NO_SUCH_BATCH, Receipt};
+use tutti_api::{self as api, Batch, Receipt};
 use tutti_ledger::View;
 use tutti_records::{BatchId, Outcome, State};
 
@@ -114,7 +114,7 @@ async fn fresh_batch_json(call @ Call { queue, .. }: &Call, id: BatchId) -> Answ
         }));
     }
     if !is_given_out(view.state(), queue, id) {
-        let detail = format!("{NO_SUCH_BATCH} {id}; the last id given out is {}", progress.last_accepted);
+        let detail = format!("no batch has id {id}; the last id given out is {}", progress.last_accepted);
         return Err(Problem::not_found(detail));
     }
     outcome::for_clients(id, call.outcome(&view, id).await?.ok_or_else(|| missing(id))?)

@@ -91,11 +91,11 @@ async fn send(
         answer = forward::ask(call, leader, request, body) => answer,
         () = overdue => Err(Unanswered::InDoubt),
     };
-    // It was this coordinator that kept the leader waiting, and not the client.
+    // It was this coordinator or its link that failed the leader, and not the client.
     if answer.as_ref().is_ok_and(|answer| answer.status() == StatusCode::REQUEST_TIMEOUT)
         && upload.end().is_some_and(|end| end.is_ok())
     {
-        let detail = "batch not saved: it waited too long behind earlier uploads; send it again";
+        let detail = "batch not saved: it broke off, or waited too long, on its way to the leader; send it again";
         return Ok(Problem::unavailable(detail).public().into_response());
     }
     // If the body ended in an error, the leader has seen no seal, and so has saved nothing.

@@ -4,6 +4,7 @@ use std::fs;
 use std::process::{Command, Stdio};
 
 use rustix::process::Signal;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 
@@ -56,6 +57,44 @@ async fn generated_clients_submit_through_the_leaders_death() {
             assert!(!client.0.wait().unwrap().success() && error.contains(cause), "{program}: {error}");
         }
     }
+
+    // Id 1 is another batch's. So a client that has gone past the gateway's answer ends with the cluster's refusal.
+    let problem =
+        |status| format!(r#"{{"type": "about:blank", "title": "", "status": {status}, "detail": "a policy"}}"#);
+    let pages =
+        [(200, "<html>".into()), (202, "{}".into()), (202, "[]".into()), (204, String::new()), (302, String::new())];
+    for (status, body) in
+        pages.into_iter().chain([400, 404, 409, 413, 422, 503].map(|status| (status, problem(status))))
+    {
+        let url = gateway(status, body).await;
+        let programs = ["python3 submit.py", "node submit.mjs"];
+        let script = |name| format!("exec {} batch-3 1 2> error-{name}", programs[name]);
+        for (name, mut client) in [0, 1].map(|name| (name, start(&cluster, "gateway", &script(name), Some(&url)))) {
+            eventually("the client ends", async || client.0.try_wait().unwrap().is_some()).await;
+            let error = fs::read_to_string(cluster.dir().join(format!("error-{name}"))).unwrap();
+            assert!(error.contains("belongs to another batch"), "{} after a {status}: {error}", programs[name]);
+        }
+    }
+}
+
+/// A URL that gives this answer to every request.
+async fn gateway(status: u16, body: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let kind = if status >= 400 { "application/problem+json" } else { "application/json" };
+    let answer = format!("HTTP/1.1 {status} X\r\ncontent-type: {kind}\r\ncontent-length: {}\r\n\r\n{body}", body.len());
+    tokio::spawn(async move {
+        while let Ok((mut stream, _)) = listener.accept().await {
+            let answer = answer.clone();
+            tokio::spawn(async move {
+                stream.read_u8().await?;
+                stream.write_all(answer.as_bytes()).await?;
+                stream.shutdown().await?;
+                tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+            });
+        }
+    });
+    url
 }
 
 /// Saves the program in a section of the page, and runs its commands. The client tries `first_url` first.

@@ -115,8 +115,46 @@ async fn a_late_copy_of_a_change_does_not_undo_the_next_change() {
 async fn a_saved_batch_that_does_not_reach_the_next_leader_whole_is_not_refused() {
     let cluster = Cluster::start(TINY).await;
     let batch = cluster.generate(1);
-    cluster.client.submit(batch.clone(), "one").await.unwrap();
     let epoch = cluster.client.status().await.unwrap().epoch;
+    assert_eq!(
+        forward_part(&cluster, epoch, &batch, batch.len() / 2).await,
+        "408",
+        "no client is blamed for that link"
+    );
+    cluster.client.submit(batch.clone(), "one").await.unwrap();
     assert_eq!(forward_part(&cluster, epoch, &batch, batch.len() / 2).await, "503");
     assert_eq!(forward(&cluster, epoch, &batch).await, "202");
+}
+
+/// A drain waits for its worker's answer, so the leader can be killed after the change and before its own answer.
+#[tokio::test]
+async fn a_change_whose_answer_was_lost_with_its_leader_is_not_said_to_have_changed_nothing() {
+    let cluster = Cluster::start(&format!("{TINY} --workers 2 --coordinators 3")).await;
+    let drain = |coordinator: &str, ticket: &str| {
+        cluster.request(coordinator, "POST", "/v1/workers/worker-0/drain").header("tutti-ticket", ticket).send()
+    };
+    let due = async |coordinator: &str| {
+        Some(drain(coordinator, "none").await.ok()?.headers().get("tutti-ticket")?.to_str().ok()?.to_owned())
+    };
+    eventually("a drain meets its leader's death", async || {
+        cluster.signal_workers(Signal::CONT);
+        let leader = cluster.leader().await;
+        let standby = cluster.names("coordinator").into_iter().find(|name| *name != leader).unwrap();
+        let Some(ticket) = due(&leader).await else { return false };
+        signal(cluster.pid("worker-0"), Signal::STOP);
+        let mut answer = std::pin::pin!(drain(&standby, &ticket));
+        let series = ticket.split('-').next().unwrap();
+        let is_used = async || due(&leader).await.is_some_and(|now| now != ticket && now.starts_with(series));
+        tokio::select! {
+            answer = &mut answer => {
+                // It was refused before any change, unless this machine was too slow to kill the leader in time.
+                return answer.unwrap().text().await.unwrap().contains("has not answered");
+            }
+            () = eventually("the change is made", is_used) => {}
+        }
+        cluster.end(&leader, Signal::KILL).await;
+        assert_eq!(answer.await.unwrap().status(), 503);
+        true
+    })
+    .await;
 }

@@ -104,7 +104,7 @@ async fn an_upload_that_is_never_sealed_gets_no_id_and_leaves_nothing_behind() {
         drop(begin().await);
         nothing_is_left(&cluster).await;
 
-        begin().await.break_off().await.assert_is(400, "broke off");
+        begin().await.break_off().await.assert_is(408, "broke off");
         nothing_is_left(&cluster).await;
 
         // The answer does not wait for the end of the body.
@@ -120,7 +120,7 @@ async fn an_upload_that_is_never_sealed_gets_no_id_and_leaves_nothing_behind() {
         let mut short = Upload::with_headers(&cluster, &coordinator, &headers).await;
         short.write(&batch[..batch.len() - 1]).await;
         uploads_are_open(&cluster, 1).await;
-        short.break_off().await.assert_is(400, "broke off");
+        short.break_off().await.assert_is(408, "broke off");
         nothing_is_left(&cluster).await;
     }
     assert_eq!(cluster.prove(2).await.batch_id, 1);

@@ -108,7 +108,7 @@ pub fn an_old_folder_undoes_only_a_proof_that_it_has_sealed() {
 
     // Now the old folder seals block 2, and never hears that it is saved. A reorg may then replace it.
     shell("rm -r rollup && cp -R old rollup");
-    let refusal = json!({ "title": "", "status": 400, "detail": "no answer" }).to_string();
+    let refusal = json!({ "source": "tutti", "title": "", "status": 400, "detail": "no answer" }).to_string();
     let routes =
         axum::Router::new().fallback(async move |_: axum::body::Bytes| (axum::http::StatusCode::BAD_REQUEST, refusal));
     let runtime = tokio::runtime::Runtime::new().unwrap();
