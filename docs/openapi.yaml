@@ -40,8 +40,9 @@ paths:
 
         Where the circuit carries a state, a batch fails in its turn unless it starts where the last proof ended. A
         batch that is sent after another was acknowledged gets a later id. Uploads that overlap have no promised order,
-        but a batch that starts at a state which the queue does not know waits up to 2 s for the batch before it. It then
-        gets 503 if that batch may still be on its way: a coordinator is silent, or an earlier upload with a length is open.
+        but a chained batch that does not rewind is saved only if it starts where the chain will end once the waiting batches
+        are proven. Any other waits up to 2 s for the batch before it, and a repeat does not begin that wait again. It then gets
+        429 for at least 5 s, and while a batch waits or an upload with a length is open, and 409 after that.
       parameters: &submitBatchParameters
         - $ref: "#/components/parameters/Rewind"
         - $ref: "#/components/parameters/RewindFrom"
@@ -65,13 +66,13 @@ paths:
         "408":
           $ref: "#/components/responses/Problem"
           description: The upload broke off, or was open for the coordinator's --upload-time-max, or was silent for 10 s and another needed its room.
-        "409": { $ref: "#/components/responses/Problem", description: "The chain does not end at `rewind-from`, and the answer has `last_proof`. Or a restore has left the chain's end unknown." }
+        "409": { $ref: "#/components/responses/Problem", description: "The batch does not start at its chain's end. Or the chain does not end at `rewind-from`, and the answer has `last_proof`. Or a restore has left the chain's end unknown." }
         "413": { $ref: "#/components/responses/Problem", description: "The batch is over the circuit's capacity, or the coordinator's --batch-max." }
         "422":
           $ref: "#/components/responses/Problem"
           description: The batch is for another circuit, or its key was used for another batch or with another value of `rewind`.
-        "429": { $ref: "#/components/responses/Retry", description: "The backlog is full, too many uploads are under way, or `rewind-from` must wait for an outcome." }
-        "503": { $ref: "#/components/responses/Retry", description: "Too few workers, a key that none of them holds, no leader, no ledger, or the batch before this one may be on its way." }
+        "429": { $ref: "#/components/responses/Retry", description: "The backlog is full, too many uploads are under way, the batch before this one may be on its way, or `rewind-from` must wait for an outcome." }
+        "503": { $ref: "#/components/responses/Retry", description: "Too few workers, a key that none of them holds, no leader, or no ledger." }
   /v1/batches/{id}:
     put:
       operationId: putBatch

@@ -17,12 +17,20 @@ FINGERPRINT = re.compile("~[0-9a-f]+")
 UPLOAD_BYTES_PER_S_MIN = 2_000_000
 
 
+def is_off_the_chain(status, body):
+    return status in (409, 429) and isinstance(body, dict) and "the chain" in body.get("detail", "")
+
+
 @dataclass
 class Answer:
     status: int | None = None  # None: no answer came.
     body: Any = None
     retry_after: str | None = None
     content_type: str | None = None
+
+    def is_off_the_chain(self):
+        """Whether a batch that names no id was refused for where it starts."""
+        return is_off_the_chain(self.status, self.body)
 
     def pause_s(self):
         return int(self.retry_after) if (self.retry_after or "").isdigit() else 0.1

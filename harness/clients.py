@@ -165,11 +165,29 @@ class Clients:
             if answer.status == 202:
                 self.note_saved(answer.body["batch_id"], batch, key, rewind)
                 return answer.body["batch_id"], refusals
+            if answer.is_off_the_chain():
+                return self.submit_under_next_id(batch, at), refusals
             if answer.status not in (None, 408, 429, 503) or not retries:
                 break
             refusals, at = refusals + bool(answer.status), at + 1
             self.stopped.wait(answer.pause_s())
         return None, refusals
+
+    def submit_under_next_id(self, batch, at):
+        """Only a batch that names its id is saved off the chain. So this keeps such failures in the load."""
+        batch_id = self.last_acknowledged + 1
+        while not self.stopped.is_set():
+            answer = self.api.put(at, batch, batch_id)
+            if answer.status == 202:
+                self.note_saved(batch_id, batch, None, False)
+                return batch_id
+            if answer.status == 409:
+                batch_id = answer.body["last_accepted"] + 1
+            elif answer.status in (None, 408, 429, 503):
+                at += 1
+                self.stopped.wait(answer.pause_s())
+            else:
+                return None
 
     def note_saved(self, batch_id, batch, key, rewind):
         if batch_id > self.last_acknowledged:

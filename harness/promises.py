@@ -10,6 +10,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 
 import chaining
+from api import is_off_the_chain
 
 SLICE_BYTES_MAX = 4096
 SLICE_MSMS = 10
@@ -98,6 +99,16 @@ def outcomes_belong_to_their_batches(history):
         for event in history.versions.get(batch_id, []):
             if objection := chaining.objection(history, uploads[submission], event["outcome"], last_proofs[batch_id]):
                 yield objection[0], event, objection[1]
+
+
+@check
+def only_a_post_that_does_not_fit_is_refused_for_the_chain(history):
+    for post in (post for post in history.posts if is_off_the_chain(post["status"], post["body"])):
+        named = re.search(r"where batch (\d+) ends", post["body"]["detail"])
+        before = history.outcomes.get(int(named[1]), {}) if named else {}
+        follows = before.get("public_inputs", [])[2:4] == history.batches[post["batch"]]["public_inputs"][:2]
+        if follows or "named" in post or post["query"].get("rewind") == "true":
+            yield "chain", post, f"{post['batch']} fits, and was refused: {post['body']}"
 
 
 @check
@@ -276,7 +287,7 @@ def statuses_in_service(history, call):
         if call.get("reuses_key"):
             return {422, 503}
         usual = REFUSED_WITH.get(history.batches[call["batch"]]["kind"], {202})
-        if "named" in call:
+        if "named" in call or is_off_the_chain(call["status"], call["body"]):
             usual = usual | {409}
         return {408, 429, 503} | (set() if call.get("too_few_workers") else usual)
     if call["route"].startswith("/v1/queues/"):
@@ -328,6 +339,8 @@ def only_a_full_backlog_gets_429(history):
     statuses = sorted(history.statuses, key=lambda call: call["began"])
     starts = [call["began"] for call in statuses]
     for post in (post for post in history.posts if post["status"] == 429 and not finds_no_room(history, post)):
+        if is_off_the_chain(post["status"], post["body"]):
+            continue
         for status in statuses[bisect_left(starts, post["at"]) :][:1]:
             others = sum(other["began"] < post["at"] and post["began"] < other["at"] for other in history.posts) - 1
             backlog = status["body"]["last_accepted"] - history.done.before(post["began"])[0] + others
@@ -350,6 +363,7 @@ def planned_restarts_refuse_nothing(history):
             post["phase"] in ("rolling restart", "operations")
             and post["status"] in (429, 503)
             and history.batches[post["batch"]]["kind"] == "valid"
+            and not is_off_the_chain(post["status"], post["body"])
             and not (post["status"] == 429 and is_behind_a_burst(history, post))
         ):
             yield "restarts", post, f"coordinator {post['to']} refused {post['batch']}: {post['body']}"

@@ -2,6 +2,7 @@
 
 import json
 
+from api import is_off_the_chain
 from blobs import ORDER
 from history import verify
 from promises import check
@@ -67,5 +68,5 @@ def a_bad_neighbour_makes_nobody_late(history):
             yield "neighbours", wait, f"{wait['batch']} waited {wait['at'] - wait['began']:.1f} s in {wait['phase']}"
     for post in history.posts:
         is_whole_fleet = post["phase"].startswith("neighbour") and post["phase"] != "neighbour-keyless"
-        if is_whole_fleet and post["status"] in (429, 503):
+        if is_whole_fleet and post["status"] in (429, 503) and not is_off_the_chain(post["status"], post["body"]):
             yield "neighbours", post, f"{post['batch']} was refused in {post['phase']}: {post['body']}"

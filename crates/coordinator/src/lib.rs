@@ -111,8 +111,6 @@ pub use crate::outcome::{PUBLIC_INPUTS_MAX, is_receipt_sound};
 
 /// How long a coordinator that was asked to stop goes on with the uploads that are near their answer.
 const SHUTDOWN_TIME_MAX: Duration = Duration::from_secs(5);
-/// Time for two heartbeats to tell the other coordinators that this one has stopped, and so holds no upload.
-const FAREWELL_TIME: Duration = Duration::from_millis(250);
 /// A new ledger has no queue until its first leader adds `default`. A coordinator waits this long for that, before it says
 /// that it is ready.
 const FIRST_QUEUE_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -176,14 +174,9 @@ pub async fn run(options: Options, catalog: Arc<dyn Catalog>) -> anyhow::Result<
     info!("stopping");
     let _ = tokio::time::timeout(SHUTDOWN_TIME_MAX, node.uploads.wait_for_answers()).await;
     campaign.abort();
-    node.stopped.cancel();
-    node.ledger.announce(node.own_record().encode());
     if let Some(leader) = node.leader() {
         leader.term.resign().await;
         info!("resigned");
-    }
-    if node.options.coordinators.len() > 1 {
-        tokio::time::sleep(FAREWELL_TIME).await;
     }
     node.ledger.close();
     Ok(())

@@ -6,7 +6,6 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
-use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
 use tutti_ledger::{Error, Ledger, Term, View};
 use tutti_net::Connector;
@@ -55,8 +54,6 @@ pub(crate) struct Node {
     pub public_scrapes: Scrapes,
     /// Becomes true once this coordinator is fit to answer for the cluster.
     pub started: watch::Sender<bool>,
-    /// Cancelled once it has been asked to stop, and has answered the uploads that it had.
-    pub stopped: CancellationToken,
     /// This coordinator's own term, while it has one.
     pub leadership: watch::Sender<Option<Arc<Leader>>>,
     pub members: MemberWatch,
@@ -130,7 +127,6 @@ impl Node {
             scrapes: Scrapes::default(),
             public_scrapes: Scrapes::default(),
             started: watch::Sender::default(),
-            stopped: CancellationToken::new(),
             leadership: watch::Sender::default(),
             members,
             leader_contact: LeaderContact::default(),
@@ -305,7 +301,6 @@ impl Node {
             release: tutti_protocol::RELEASE.into(),
             workers_linked: self.workers.count(),
             why_out_of_service: self.why_out_of_service().or_else(starting),
-            has_stopped: self.stopped.is_cancelled(),
             open_keys: self.keyring.open_sets(),
             refuses_real_keys: crate::real_keys::check(&self.options, "").is_err(),
             clock: self.leader().map(|leader| leader.clock.read()),

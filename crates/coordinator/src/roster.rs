@@ -24,8 +24,6 @@ pub(crate) struct CoordinatorRecord {
     pub workers_linked: u32,
     /// Why it takes no batches, if the cause lies outside the ledger.
     pub why_out_of_service: Option<String>,
-    /// Whether it was asked to stop, and has answered the uploads that it had.
-    pub has_stopped: bool,
     pub open_keys: BTreeSet<KeySetId>,
     /// Whether its flags would keep it from serving a queue with real keys.
     pub refuses_real_keys: bool,

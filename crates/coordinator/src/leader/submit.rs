@@ -266,7 +266,7 @@ impl Attempt<'_> {
             upload.wait_for_earlier().await;
             let Some(link) = link.filter(|_| upload.terms.id.is_none()) else { return Ok(()) };
             let (queue, chain) = (&*upload.queue, sets[key_set].chain);
-            leader.wait_for_predecessor(Unnamed { queue, job, chain, link, sealed_at: seal.at.into() }).await
+            leader.wait_for_predecessor(Unnamed { queue, job, chain, link, digest: seal.digest }).await
         };
         // Clients that give up send again. If what they leave kept its place, the line would outgrow any client's patience.
         // One that need not wait is saved all the same.

@@ -31,6 +31,8 @@ pub(super) struct Batch {
     /// Tells when an open upload is sent again. It is empty in a batch that was read back from the ledger.
     pub idempotency_key: String,
     pub opened_at: Duration,
+    /// That of the first copy, if this upload has replaced others.
+    pub first_opened_at: Duration,
     /// When its upload ended, if it has. Its deadline runs from then.
     pub sealed_at: Option<Duration>,
     /// From the seal on, the only id that the ledger may give it, if its client has named one.

@@ -136,14 +136,14 @@ impl Queue {
         (batch.first_choice == self.current_set()).then_some(batch.set)
     }
 
-    /// The uploads that began before this one, are no copies of it, and have yet to be saved or refused.
-    pub fn earlier_uploads(&self, job: JobId) -> impl Iterator<Item = JobId> {
+    /// The uploads that are no copies of this one and have yet to be saved or refused, and whether each began before it.
+    pub fn other_uploads(&self, job: JobId) -> impl Iterator<Item = (JobId, bool)> {
         let unsaved = self.batches.iter().filter(|batch| batch.saved.is_none());
         let own = unsaved.clone().find(|batch| batch.job == job);
-        let is_earlier = move |other: &&Batch| {
-            own.is_some_and(|own| other.opened_at < own.opened_at && other.idempotency_key != own.idempotency_key)
-        };
-        unsaved.filter(is_earlier).map(|batch| batch.job)
+        unsaved.filter_map(move |other| {
+            let own = own.filter(|own| other.idempotency_key != own.idempotency_key)?;
+            Some((other.job, other.first_opened_at < own.first_opened_at))
+        })
     }
 
     /// The keys of a batch that is not saved, if workers have begun on it.
@@ -195,14 +195,16 @@ impl Queue {
     /// withdraw: their client has given up on them, and is sending the batch again.
     pub fn on_opened(&mut self, job: JobId, set: KeySetId, idempotency_key: String, opened_at: Duration) -> Vec<JobId> {
         let earlier = self.batches.iter().filter(|batch| batch.is_open() && batch.opened_at < opened_at);
-        let replaced =
-            earlier.filter(|batch| batch.idempotency_key == idempotency_key).map(|batch| batch.job).collect();
+        let copies = Vec::from_iter(earlier.filter(|batch| batch.idempotency_key == idempotency_key));
+        let replaced = copies.iter().map(|batch| batch.job).collect();
+        let first_opened_at = copies.iter().map(|batch| batch.first_opened_at).fold(opened_at, Duration::min);
         self.batches.push(Batch {
             job,
             set,
             first_choice: self.current_set(),
             idempotency_key,
             opened_at,
+            first_opened_at,
             sealed_at: None,
             named_id: None,
             saved: None,
@@ -258,6 +260,7 @@ impl Queue {
                     first_choice: set,
                     idempotency_key: String::new(),
                     opened_at,
+                    first_opened_at: opened_at,
                     sealed_at: Some(sealed_at),
                     named_id: None,
                     saved: None,

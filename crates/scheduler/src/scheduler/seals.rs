@@ -62,9 +62,9 @@ impl Wait {
 }
 
 impl Scheduler {
-    /// The uploads to the same queue that began before this one, and have yet to be saved or refused.
-    pub fn earlier_uploads(&self, job: JobId) -> impl Iterator<Item = JobId> {
-        self.queues.of(job).into_iter().flat_map(move |queue| queue.earlier_uploads(job))
+    /// The other uploads to the same queue that have yet to be saved or refused, and whether each began before this one.
+    pub fn other_uploads(&self, job: JobId) -> impl Iterator<Item = (JobId, bool)> {
+        self.queues.of(job).into_iter().flat_map(move |queue| queue.other_uploads(job))
     }
 
     pub(super) fn on_sealed(&mut self, job: JobId, named_id: Option<BatchId>, inputs: Vec<Bytes>) {

@@ -168,7 +168,7 @@ async fn a_bad_bit_in_a_standbys_copy_of_an_open_upload_is_not_saved() {
     for name in cluster.names("coordinator") {
         let token = cluster.token();
         let headers = format!("authorization: Bearer {token}\r\nidempotency-key: {name}\r\ntransfer-encoding: chunked");
-        let mut upload = Upload::with_headers(&cluster, &name, &headers).await;
+        let mut upload = Upload::with_head(&cluster, &name, "POST /v1/batches?rewind=true", &headers).await;
         upload.send(&batch).await;
         uploads.insert(name, upload);
     }
@@ -188,7 +188,7 @@ async fn a_bad_bit_in_a_standbys_copy_of_an_open_upload_is_not_saved() {
 
     // If a damaged body was saved under a key, the true one now gets 422.
     for key in keys {
-        let again = cluster.client.submit(batch.clone(), &key).await;
+        let again = cluster.client.submit_rewinding(batch.clone(), &key).await;
         let is_conflict = matches!(again, Err(tutti_client::Error::Rejected { status: 422, .. }));
         assert!(!is_conflict, "a standby's damaged upload is saved and acknowledged");
         again.unwrap();

@@ -32,7 +32,7 @@ async fn a_queue_changes_to_blobs_and_its_chain_ignores_each_batchs_own_values()
         points.push(point.clone());
     }
     assert_ne!(points[0], points[2]);
-    fails_saying(&mut cluster.tutti("submit batch --wait --idempotency-key again"), "that of batch 4");
+    fails_saying(&mut cluster.tutti("submit batch --wait --id 5"), "that of batch 4");
 }
 
 #[test]

@@ -15,7 +15,7 @@ pub async fn restore(cluster: &Cluster, last_id: u64) {
 }
 
 async fn submit(cluster: &Cluster, batch: &Bytes) -> u64 {
-    cluster.client.submit(batch.clone(), &format!("{:x}", rand::random::<u64>())).await.unwrap().batch_id
+    cluster.submit_next(batch.clone()).await
 }
 
 /// The batch must fail for not following the proof of batch `last_proof`.
@@ -34,11 +34,12 @@ async fn replays_and_skips_fail_without_workers_and_a_rewind_is_proven() {
     breaks_the_chain(&cluster, 3, 1).await;
     cluster.signal_workers(Signal::CONT);
     cluster.ready().await;
-    cluster.proof(submit(&cluster, &second).await).await;
+    cluster.proof(cluster.client.submit(second.clone(), "old").await.unwrap().batch_id).await;
+    std::fs::write(cluster.dir().join("second"), &second).unwrap();
+    fails_saying(&mut cluster.tutti("submit second --idempotency-key old --rewind"), "422");
 
     std::fs::write(cluster.dir().join("first"), &first).unwrap();
-    fails_saying(&mut cluster.tutti("submit first --wait --idempotency-key old"), "that of batch 4");
-    fails_saying(&mut cluster.tutti("submit first --wait --idempotency-key old --rewind"), "422");
+    fails_saying(&mut cluster.tutti("submit first --wait --id 5"), "that of batch 4");
     for _ in 0..2 {
         succeeds(&mut cluster.tutti("submit first --wait --idempotency-key new --rewind"));
     }
@@ -82,22 +83,17 @@ async fn the_chain_holds_across_leaders_even_before_the_first_proof() {
 }
 
 #[tokio::test]
-async fn uploads_that_overlap_are_judged_in_the_order_of_their_ids() {
+async fn uploads_that_overlap_are_saved_in_the_order_of_their_chain() {
     let cluster = Cluster::start(&format!("{PAYMENTS} --coordinators 3 --coordinator-flag=--backlog-max=20")).await;
     cluster.prove(0).await;
-    let mut unproven: Vec<_> = (1..=6).map(|seed| cluster.generate(seed)).collect();
-    while !unproven.is_empty() {
-        let ids = futures::future::join_all(unproven.iter().map(|batch| submit(&cluster, batch))).await;
-        let mut places: Vec<_> = (0..ids.len()).collect();
-        places.sort_by_key(|&place| ids[place]);
-        let mut proven = 0;
-        for place in places {
-            let outcome = cluster.client.outcome(ids[place]).await.unwrap();
-            assert_eq!(matches!(outcome.state, State::Published { .. }), place == proven, "{ids:?}: {outcome:?}");
-            proven += usize::from(place == proven);
-        }
-        unproven.drain(..proven);
-    }
+    let batches: Vec<_> = (1..=6).map(|seed| (seed, cluster.generate(seed))).collect();
+    let post = async |(seed, batch): &(u64, Bytes)| {
+        // A stall of this machine can keep the batch before it away for seconds.
+        eventually("it is saved", async || cluster.client.submit(batch.clone(), &seed.to_string()).await.is_ok()).await;
+        assert_eq!(cluster.client.submit(batch.clone(), &seed.to_string()).await.unwrap().batch_id, seed + 1);
+    };
+    futures::future::join_all(batches.iter().rev().map(post)).await;
+    cluster.proof(7).await;
 }
 
 /// The ledger is paused while both are proven, so the replay's proof is ready before its turn to be judged.
@@ -198,7 +194,7 @@ async fn a_batch_that_waits_shows_whether_it_may_rewind() {
     cluster.proof(submit(&cluster, &first).await).await;
     cluster.hold([second]).await;
     cluster.client.submit_rewinding(third.clone(), "goes on").await.unwrap();
-    cluster.client.submit(first.clone(), "will fail").await.unwrap();
+    submit(&cluster, &first).await; // It will fail.
     cluster.client.submit_rewinding(first, "goes back").await.unwrap();
     cluster.client.submit_rewinding(third, "replaces one that waits").await.unwrap();
     for id in 1..=6 {

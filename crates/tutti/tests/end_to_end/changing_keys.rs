@@ -274,7 +274,7 @@ async fn the_chain_of_states_crosses_a_new_capacity_and_starts_afresh_on_a_new_c
 
     keys_command(&cluster, "add small").await;
     keys_command(&cluster, "switch small").await;
-    assert!(cluster.failure(submit(&first).await).await.contains("that of batch 1"));
+    assert!(cluster.failure(cluster.submit_next(first.clone()).await).await.contains("that of batch 1"));
     // A batch that is too large for the new keys goes under the previous ones, on the same chain.
     let large = generate(&cluster, "first", 2);
     proven_under(&cluster, "first", submit(&large).await).await;
@@ -289,7 +289,7 @@ async fn the_chain_of_states_crosses_a_new_capacity_and_starts_afresh_on_a_new_c
     keys_command(&cluster, "switch strong").await;
     std::fs::remove_file(cluster.dir().join("generator.state")).unwrap();
     proven_under(&cluster, "strong", submit(&generate(&cluster, "strong", 5)).await).await;
-    assert!(cluster.failure(submit(&next).await).await.contains("that of batch 4"));
+    assert!(cluster.failure(cluster.submit_next(next.clone()).await).await.contains("that of batch 4"));
     proven_under(&cluster, "small", submit(&late).await).await;
 }
 
@@ -335,7 +335,7 @@ async fn a_restore_in_the_middle_of_a_change_keeps_the_keys_the_chain_a_cancel_a
     cluster.end("coordinator-0", Signal::KILL).await;
     cluster.restart("coordinator-0", &[]);
     keys_command(&cluster, "remove first").await;
-    assert!(cluster.failure(submit(5, "five again").await).await.contains("rewind"));
+    assert!(cluster.failure(cluster.submit_next(batch(5)).await).await.contains("rewind"));
     proven_under(&cluster, "small", client.submit_rewinding(batch(6), "six").await.unwrap().batch_id).await;
 }
 

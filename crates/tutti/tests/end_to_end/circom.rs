@@ -331,7 +331,7 @@ async fn prove_steps(name: &str, curve: &str, prime: &str, rows_log2: u32) {
     let cluster = Cluster::start_in(dir, "--coordinator-flag=--batch-max=0").await;
     fails_saying(&mut cluster.tutti("submit batch"), "raise the coordinators' --batch-max");
     let cluster = Cluster::start_in(cluster.stop(Signal::TERM).await, "").await;
-    fails_saying(&mut cluster.tutti("submit batch --wait"), "the last proof, that of batch 1, ended");
+    fails_saying(&mut cluster.tutti("submit batch --wait --id 2"), "the last proof, that of batch 1, ended");
     inputs["steps"][3]["step_out"] = json!([0, 4]);
     std::fs::write(cluster.dir().join("inputs.json"), inputs.to_string()).unwrap();
     fails_saying(&mut cluster.tutti("circom pack inputs.json --out batch"), "step 3: its step_out is not the one");

@@ -153,7 +153,7 @@ async fn a_chained_post_does_not_overtake_one_that_ended_at_a_paused_coordinator
     let (leader, standby) = roles(&cluster).await;
     pause(&cluster, &standby).await;
     let mut earlier = send(&cluster, &standby, &batches[0]).await;
-    send(&cluster, &leader, &batches[1]).await.answer().await.assert_is(503, "a coordinator that is silent");
+    send(&cluster, &leader, &batches[1]).await.answer().await.assert_is(429, "may be on its way");
 
     signal(cluster.pid(&standby), Signal::CONT);
     assert_eq!(earlier.answer().await.id(), 2);
@@ -171,35 +171,68 @@ async fn a_chained_post_does_not_overtake_one_that_is_slow_to_reach_the_leader()
     let (most, rest) = batches[0].split_at(batches[0].len() - 1);
     earlier.write(most).await;
     uploads_are_open(&cluster, 1).await;
-    send(&cluster, &leader, &batches[1]).await.answer().await.assert_is(503, "an earlier upload");
+    send(&cluster, &leader, &batches[1]).await.answer().await.assert_is(429, "may be on its way");
 
     let (later, ()) = tokio::join!(cluster.client.submit(batches[1].clone(), "later"), earlier.write(rest));
     assert_eq!([earlier.answer().await.id(), later.unwrap().batch_id], [2, 3]);
     cluster.proof(3).await;
 }
 
+/// Repeats a `POST` as a client must, and gives its final answer.
+async fn final_answer(cluster: &Cluster, coordinator: &str, batch: &[u8]) -> crate::upload::Answer {
+    let mut last = None;
+    eventually("the answer is final", async || {
+        last = Some(send(cluster, coordinator, batch).await.answer().await);
+        last.as_ref().is_some_and(|answer| ![429, 503].contains(&answer.status))
+    })
+    .await;
+    last.unwrap()
+}
+
 /// A sender that is one batch ahead must get as far as reading why the batch before has failed.
 #[tokio::test]
-async fn the_child_of_a_failed_batch_is_saved_while_a_coordinator_is_silent() {
+async fn the_child_of_a_failed_batch_is_refused_for_good_while_a_coordinator_is_silent_and_can_follow_its_parent() {
     let (cluster, batches) = start_chain().await;
     let (leader, standby) = roles(&cluster).await;
-    cluster.hold([batches[0].clone()]).await;
+    cluster.hold(batches.clone()).await;
     cluster.client.cancel(2).await.unwrap();
-    cluster.failure(2).await;
+    cluster.failure(3).await;
     pause(&cluster, &standby).await;
-    assert_eq!(send(&cluster, &leader, &batches[1]).await.answer().await.id(), 3);
-    assert!(cluster.failure(3).await.contains("that of batch 1"));
+    let _filling = Upload::begin(&cluster, &leader, &batches[0]).await;
+    final_answer(&cluster, &leader, &batches[1]).await.assert_is(409, "where batch 1 ends");
+    for (id, batch) in (4..).zip(&batches) {
+        assert_eq!(final_answer(&cluster, &leader, batch).await.id(), id);
+    }
+    cluster.signal_workers(Signal::CONT);
+    cluster.proof(5).await;
+}
+
+/// The client hangs up long before a hold is over, and sends its batch again.
+#[tokio::test]
+async fn a_repeat_does_not_begin_the_hold_again() {
+    let (cluster, batches) = start_chain().await;
+    let (leader, _) = roles(&cluster).await;
+    eventually("an impatient client is told that the batch does not fit", async || {
+        let mut upload = send(&cluster, &leader, &batches[1]).await;
+        tokio::time::timeout(Duration::from_millis(1500), upload.answer())
+            .await
+            .is_ok_and(|answer| answer.status == 409)
+    })
+    .await;
 }
 
 #[tokio::test]
-async fn a_skip_is_saved_beside_a_coordinator_that_was_stopped_and_an_upload_that_is_filling() {
-    let (cluster, batches) = start_chain().await;
-    let (leader, standby) = roles(&cluster).await;
-    cluster.end(&standby, Signal::TERM).await;
-    let _filling = Upload::begin(&cluster, &leader, &batches[0]).await;
+async fn a_chains_first_batch_is_not_overtaken_while_it_arrives() {
+    let cluster =
+        Cluster::start(&format!("--circuit payments --slices 2 --rows-log2 15 --workers 1 {ALWAYS_ADMIT}")).await;
+    let batches = [1, 2].map(|seed| cluster.generate(seed));
+    let headers = format!("authorization: Bearer {}\r\ncontent-length: {}", cluster.token(), batches[0].len());
+    let mut first = Upload::with_headers(&cluster, "coordinator-0", &headers).await;
     uploads_are_open(&cluster, 1).await;
-    assert_eq!(send(&cluster, &leader, &batches[1]).await.answer().await.id(), 2);
-    assert!(cluster.failure(2).await.contains("that of batch 1"));
+    send(&cluster, "coordinator-0", &batches[1]).await.answer().await.assert_is(429, "an earlier upload");
+    first.write(&batches[0]).await;
+    assert_eq!([first.answer().await.id(), final_answer(&cluster, "coordinator-0", &batches[1]).await.id()], [1, 2]);
+    cluster.proof(2).await;
 }
 
 async fn pause(cluster: &Cluster, node: &str) {

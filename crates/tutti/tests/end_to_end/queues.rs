@@ -133,7 +133,7 @@ async fn rollups_of_one_shape_share_their_keys_and_nothing_else() {
     }
     assert_eq!((key_folders(&cluster, "worker-0"), before.len()), (before, 1));
     assert_eq!(succeeds(&mut inkwell.tutti("submit batch --idempotency-key batch-2")).trim(), r#"{"batch_id":2}"#);
-    fails_saying(&mut inkwell.tutti("submit batch --wait"), "that of batch 2");
+    fails_saying(&mut inkwell.tutti("submit batch --wait --id 3"), "that of batch 2");
     fails_saying(&mut cluster.tutti("submit batch"), "422");
     assert_eq!(cluster.prove(3).await.batch_id, 3);
 

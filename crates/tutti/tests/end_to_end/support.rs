@@ -604,8 +604,14 @@ impl Cluster {
     pub async fn hold(&self, batches: impl IntoIterator<Item = Bytes>) {
         self.pause_workers();
         for batch in batches {
-            self.client.submit(batch, &format!("held-{:x}", rand::random::<u64>())).await.unwrap();
+            self.submit_next(batch).await;
         }
+    }
+
+    /// Saves a batch under the next id, wherever in its chain it starts.
+    pub async fn submit_next(&self, batch: Bytes) -> u64 {
+        let id = self.client.status().await.unwrap().last_accepted + 1;
+        self.client.submit_as(id, batch, tutti_client::Rewind::No).await.unwrap().batch_id
     }
 
     /// From now on, batches are saved but not proven.
