@@ -99,9 +99,12 @@ pub enum State {
 pub enum FailureCode {
     /// The circuit refuses the batch, or a constraint is broken. The same batch would fail again.
     Invalid,
-    /// The circuit's code crashed on the batch, or passed its limit of time or memory, on the leader and on workers. The batch
-    /// may be valid: mend the circuit or raise the limit, and submit it again.
+    /// The circuit's code crashed on the batch, on the leader and on workers. The batch may be valid: mend the circuit, and
+    /// submit it again.
     CircuitCrashed,
+    /// The circuit's code passed the coordinators' limit of time or memory. The batch may be valid: raise the limit that
+    /// the reason names, and submit it again.
+    OverLimit,
     /// It does not start where the last proof ended.
     BrokenChain,
     /// Somebody cancelled it.

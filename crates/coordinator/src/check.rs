@@ -34,6 +34,7 @@ use tutti_executor::{Failure, Limits, SplitBatch, SplitExample, SplitSummary};
 use tutti_keys::KeySet;
 use tutti_protocol::SliceId;
 use tutti_records::Digest;
+use tutti_scheduler::Failure as BatchFailure;
 
 use crate::Options;
 
@@ -84,13 +85,13 @@ impl Checker {
     /// Checks one slice, or with `None` every slice and the copies between them. An error says why the batch is
     /// invalid. Machine trouble never fails a batch, so this tries until it has an answer or is dropped.
     ///
-    /// A crash is no answer. But `on_crash` hears of one that a control does not share, with the reason to give if the
+    /// A crash is no answer. But `on_crash` hears of one that a control does not share, with the outcome to give if the
     /// batch fails for it, and whether it took [too much memory](tutti_executor::excess_memory_mib) for any sound witness.
     pub async fn check(
         &self,
         batch: &SplitBatch,
         slice: Option<SliceId>,
-        on_crash: impl Fn(SliceId, String, bool),
+        on_crash: impl Fn(SliceId, BatchFailure, bool),
     ) -> Result<(), String> {
         let mut pause = RETRY_PAUSE_MIN;
         let mut trouble;
@@ -134,7 +135,7 @@ impl Checker {
         &self,
         batch: &SplitBatch,
         slice: Option<SliceId>,
-        on_crash: &impl Fn(SliceId, String, bool),
+        on_crash: &impl Fn(SliceId, BatchFailure, bool),
     ) -> Result<Result<(), String>, String> {
         let _child = self.children.acquire().await.expect("the semaphore is never closed");
         let Some(first) = self.failure_of(batch, slice).await? else { return Ok(Ok(())) };
@@ -151,11 +152,14 @@ impl Checker {
             // A whole batch is checked only once workers have built every slice of it.
             (.., None) => Err(format!("on a batch that workers have built, {crash}")),
             (first, second, Some(slice)) => {
-                let eats_memory = matches!((&first, second), (Failure::OutOfMemory(_), Failure::OutOfMemory(_)))
-                    && self.memory_mib >= tutti_executor::excess_memory_mib(&self.keys.manifest.shape);
-                let message =
-                    if let Failure::Panicked(message) = first { format!(": {message}") } else { String::new() };
-                on_crash(slice, format!("slice {slice}: on this input, {crash}{message}"), eats_memory);
+                let eats_memory = matches!((&first, second), (Failure::OutOfMemory(_), Failure::OutOfMemory(_)));
+                let reason = format!("slice {slice}: on this input, {crash}");
+                let failure = match first {
+                    Failure::OutOfTime(_) | Failure::OutOfMemory(_) => BatchFailure::OverLimit(reason),
+                    Failure::Panicked(message) => BatchFailure::Crashed(format!("{reason}: {message}")),
+                    _ => BatchFailure::Crashed(reason),
+                };
+                on_crash(slice, failure, eats_memory);
                 Err(format!(
                     "on slice {slice}, {crash}, and workers have not confirmed that yet; \
                      that takes two unless --workers is 1, so if only one is alive, start another or cancel the batch"

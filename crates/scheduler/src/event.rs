@@ -50,7 +50,7 @@ pub enum Event {
     Checked { job: JobId, slice: Option<SliceId>, result: Result<(), String> },
     /// In the check of a slice, the circuit's code has crashed or passed a limit, as it does not on a control. The check
     /// goes on. The batch fails for this `reason` if a worker confirms the crash, and none builds the slice.
-    CheckCrashed { job: JobId, slice: SliceId, reason: String },
+    CheckCrashed { job: JobId, slice: SliceId, failure: Failure },
     /// Comes before [`Event::CheckCrashed`], if the check took more memory than any sound witness does. A worker with less
     /// to spare is only interrupted, and that then confirms the crash.
     CheckAteMemory { job: JobId, slice: SliceId },
@@ -145,12 +145,22 @@ pub enum Failure {
     /// The circuit's code has crashed on it, in that check and on workers. It may be valid.
     #[error("{0}")]
     Crashed(String),
+    /// It has passed that check's limit of time or memory, and workers have not built it either. It may be valid.
+    #[error("{0}")]
+    OverLimit(String),
     /// It does not start where the last proof ended.
     #[error("{0}")]
     BreaksChain(String),
     /// An operator cancelled it.
     #[error("an operator cancelled it")]
     Cancelled,
+}
+
+impl Failure {
+    /// Whether it rests on a check of the batch's witness.
+    pub fn is_of_check(&self) -> bool {
+        matches!(self, Failure::Invalid(_) | Failure::Crashed(_) | Failure::OverLimit(_))
+    }
 }
 
 /// An outcome that is to be written to the ledger.

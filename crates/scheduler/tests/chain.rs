@@ -227,7 +227,7 @@ proptest! {
                 Outcome::Failure(Failure::Cancelled) => prop_assert!(is_cancelled),
                 Outcome::Failure(Failure::BreaksChain(_)) => prop_assert!(!is_cancelled && breaks_chain),
                 Outcome::Failure(Failure::Invalid(_)) => prop_assert!(!is_cancelled && !breaks_chain && !is_valid),
-                Outcome::Failure(Failure::Crashed(_)) => prop_assert!(false, "no check crashes here"),
+                Outcome::Failure(Failure::Crashed(_) | Failure::OverLimit(_)) => prop_assert!(false, "no check crashes here"),
                 Outcome::Proof(_) => {
                     prop_assert!(!is_cancelled && !breaks_chain && is_valid);
                     end = link.end;

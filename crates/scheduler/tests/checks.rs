@@ -17,7 +17,7 @@ const JOB: JobId = JobId(1);
 const SECOND: Duration = Duration::from_secs(1);
 
 fn check_crashed() -> Event {
-    Event::CheckCrashed { job: JOB, slice: 1, reason: "it crashed".into() }
+    Event::CheckCrashed { job: JOB, slice: 1, failure: Failure::Crashed("it crashed".into()) }
 }
 
 /// A worker for which the witness of slice 1 takes this long.
@@ -202,7 +202,7 @@ fn outcomes_amid_churn(seed: u64, crashes: impl Fn(usize, SliceId) -> bool) -> V
         let time = Duration::from_millis(10 << rng.random_range(0..12));
         fleet.run(time, |worker, work| if crashes(worker, work.run.slice) { TaskResult::Crashed } else { right(work) });
         for slice in checks(&fleet).into_iter().flatten().filter(|_| rng.random_bool(0.3)) {
-            fleet.handle(Event::CheckCrashed { job: JOB, slice, reason: "it crashed".into() });
+            fleet.handle(Event::CheckCrashed { job: JOB, slice, failure: Failure::Crashed("it crashed".into()) });
         }
     }
     fleet.outcomes
@@ -331,7 +331,7 @@ fn with_a_fatal_crash_after_unanswered_slices() -> Fleet {
     let mut fleet = Fleet::new(4, 8, JOB);
     fleet.stalled = vec![0, 1, 2];
     fleet.run(SECOND, |_, _| TaskResult::Crashed);
-    fleet.handle(Event::CheckCrashed { job: JOB, slice: 3, reason: "slice 3 crashed".into() });
+    fleet.handle(Event::CheckCrashed { job: JOB, slice: 3, failure: Failure::Crashed("slice 3 crashed".into()) });
     fleet.run(5 * SECOND, |_, _| TaskResult::Crashed);
     fleet
 }
@@ -358,7 +358,7 @@ fn a_confirmed_crash_does_not_hide_an_earlier_invalid_slice() {
 fn of_two_slices_that_crash_the_reason_names_the_first() {
     let mut fleet = with_a_fatal_crash_after_unanswered_slices();
     fleet.stalled.clear();
-    fleet.handle(Event::CheckCrashed { job: JOB, slice: 0, reason: "slice 0 crashed".into() });
+    fleet.handle(Event::CheckCrashed { job: JOB, slice: 0, failure: Failure::Crashed("slice 0 crashed".into()) });
     fleet.run(100 * SECOND, |_, work| if work.run.slice % 3 == 0 { TaskResult::Crashed } else { right(work) });
     let first = Outcome::Failure(Failure::Crashed("slice 0 crashed".into()));
     assert_eq!(fleet.outcomes, [first]);
@@ -368,7 +368,7 @@ fn of_two_slices_that_crash_the_reason_names_the_first() {
 fn an_earlier_slice_that_crashes_only_in_its_check_hides_no_invalid_slice() {
     let mut fleet = with_a_fatal_crash_after_unanswered_slices();
     fleet.stalled.clear();
-    fleet.handle(Event::CheckCrashed { job: JOB, slice: 0, reason: "slice 0 crashed".into() });
+    fleet.handle(Event::CheckCrashed { job: JOB, slice: 0, failure: Failure::Crashed("slice 0 crashed".into()) });
     fleet.run(100 * SECOND, |_, work| if work.run.slice == 0 { right(work) } else { TaskResult::Crashed });
     assert_eq!((&fleet.outcomes[..], checks(&fleet).last()), (&[][..], Some(&Some(1))));
     fleet.handle(Event::Checked { job: JOB, slice: Some(1), result: Err("slice 1 is invalid".into()) });
@@ -379,7 +379,7 @@ fn an_earlier_slice_that_crashes_only_in_its_check_hides_no_invalid_slice() {
 fn an_earlier_slice_that_crashes_in_its_check_and_that_workers_refuse_gives_the_reason() {
     let mut fleet = with_a_fatal_crash_after_unanswered_slices();
     fleet.stalled.clear();
-    fleet.handle(Event::CheckCrashed { job: JOB, slice: 0, reason: "slice 0 crashed".into() });
+    fleet.handle(Event::CheckCrashed { job: JOB, slice: 0, failure: Failure::Crashed("slice 0 crashed".into()) });
     fleet.run(100 * SECOND, |_, work| if work.run.slice == 0 { TaskResult::Refused } else { TaskResult::Crashed });
     assert_eq!(fleet.outcomes, [Outcome::Failure(Failure::Crashed("slice 0 crashed".into()))]);
 }

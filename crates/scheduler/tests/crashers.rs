@@ -108,7 +108,11 @@ fn crash_everywhere(fleet: &mut Fleet, seconds: u32, are_sound: bool) -> u64 {
         );
         for action in std::mem::take(&mut fleet.actions) {
             if let Action::Check { job, slice: Some(slice) } = action {
-                fleet.handle(Event::CheckCrashed { job, slice, reason: "it crashed".into() });
+                fleet.handle(Event::CheckCrashed {
+                    job,
+                    slice,
+                    failure: tutti_scheduler::Failure::Crashed("it crashed".into()),
+                });
             }
         }
     }
@@ -132,7 +136,11 @@ fn interruptions_confirm_a_crash_only_if_the_check_has_eaten_memory() {
         if has_eaten {
             fleet.handle(Event::CheckAteMemory { job, slice });
         }
-        fleet.handle(Event::CheckCrashed { job, slice, reason: "it crashed".into() });
+        fleet.handle(Event::CheckCrashed {
+            job,
+            slice,
+            failure: tutti_scheduler::Failure::Crashed("it crashed".into()),
+        });
         fleet.run(100 * SECOND, |_, _| TaskResult::Interrupted);
         assert_eq!(matches!(fleet.outcomes[..], [Outcome::Failure(_)]), has_eaten);
     }

@@ -167,7 +167,9 @@ const CANCELLED: u8 = 4;
 pub fn encode(outcome: &Outcome, is_late: bool) -> Bytes {
     let (kind, rest) = match outcome {
         Outcome::Proof(proof) => (if is_late { LATE_PROOF } else { PROOF }, proof.to_vec()),
-        Outcome::Failure(Failure::Invalid(reason) | Failure::Crashed(reason)) => (INVALID, reason.clone().into_bytes()),
+        Outcome::Failure(Failure::Invalid(reason) | Failure::Crashed(reason) | Failure::OverLimit(reason)) => {
+            (INVALID, reason.clone().into_bytes())
+        }
         Outcome::Failure(Failure::BreaksChain(reason)) => (BREAKS_CHAIN, reason.clone().into_bytes()),
         Outcome::Failure(Failure::Cancelled) => (CANCELLED, Failure::Cancelled.to_string().into_bytes()),
     };

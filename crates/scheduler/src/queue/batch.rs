@@ -125,7 +125,7 @@ impl Batch {
             // The first reason stands, unless only a check has given it. So the reason does not depend on whether the
             // workers had begun.
             Stage::Ended { outcome: Outcome::Failure(earlier), is_publishing, .. }
-                if *is_publishing || !matches!(earlier, Failure::Invalid(_) | Failure::Crashed(_)) =>
+                if *is_publishing || !earlier.is_of_check() =>
             {
                 return;
             }

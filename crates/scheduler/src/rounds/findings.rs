@@ -79,8 +79,8 @@ pub(super) struct Complaint {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Check {
     Pending,
-    /// The circuit's code has crashed in the check, which goes on trying. This is the reason, if the batch fails for that.
-    Crashed(String),
+    /// The circuit's code has crashed in the check, which goes on trying. This is the outcome, if the batch fails for that.
+    Crashed(crate::Failure),
     Passed,
     Failed(String),
 }
@@ -194,7 +194,11 @@ mod tests {
     #[test]
     fn a_crashed_check_needs_a_long_try_and_a_second_worker_and_no_builder() {
         for (words, is_lone) in all_words().flat_map(|words| [(words, false), (words, true)]) {
-            let inquiry = inquiry(Some(Check::Crashed(String::new())), words, is_lone.then_some(WorkerId(0)));
+            let inquiry = inquiry(
+                Some(Check::Crashed(crate::Failure::Crashed(String::new()))),
+                words,
+                is_lone.then_some(WorkerId(0)),
+            );
             let count = |word| words.iter().filter(|&&it| it == word).count();
             let expected = match (count(Word::LongCrash), count(Word::Refusal)) {
                 (0, _) => Finding::OnTrial,

@@ -78,9 +78,9 @@ impl ProvingBatch {
         }
     }
 
-    pub fn on_check_crashed(&mut self, slice: SliceId, reason: String, now: Duration) {
+    pub fn on_check_crashed(&mut self, slice: SliceId, failure: Failure, now: Duration) {
         let Some(check @ Check::Pending) = self.inquiry.checks.get_mut(&Some(slice)) else { return };
-        *check = Check::Crashed(reason);
+        *check = Check::Crashed(failure);
         if !self.tries.has_had_long_try(slice) || self.finding(slice) == Finding::AwaitsSecond {
             self.retry_now(slice, now);
         }
@@ -154,7 +154,7 @@ impl ProvingBatch {
         };
         self.inquiry.checks.iter().find_map(|(slice, check)| match check {
             Check::Failed(reason) if slice.is_none_or(is_decisive) => Some(Failure::Invalid(reason.clone())),
-            Check::Crashed(reason) if slice.is_none_or(is_decisive) => Some(Failure::Crashed(reason.clone())),
+            Check::Crashed(failure) if slice.is_none_or(is_decisive) => Some(failure.clone()),
             _ => None,
         })
     }

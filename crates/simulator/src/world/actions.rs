@@ -77,7 +77,7 @@ impl World<'_> {
                 let time = msm * if slice.is_some() { 8 } else { statement.slices } / 8;
                 let event = match (slice, result) {
                     (Some(slice), Err(reason)) if self.scenario.do_checks_crash && statement.crashes_on(slice) => {
-                        Event::CheckCrashed { job, slice, reason }
+                        Event::CheckCrashed { job, slice, failure: tutti_scheduler::Failure::Crashed(reason) }
                     }
                     (slice, result) => Event::Checked { job, slice, result },
                 };

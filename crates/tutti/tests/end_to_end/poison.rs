@@ -2,7 +2,7 @@
 
 use procfs::process::Stat;
 use rustix::process::Signal;
-use tutti_client::State;
+use tutti_client::{FailureCode, State};
 
 use crate::circom::compiler;
 use crate::queues::Queue;
@@ -34,7 +34,8 @@ async fn fails_and_the_next_is_proven(poison: Poison, words: &str) {
     cluster.prove(1).await;
     let id = cluster.submit_poisoned(2, poison, 2).await;
     let reason = cluster.failure(id).await;
-    assert_eq!(cluster.client.batch(id).await.unwrap().code, Some(tutti_client::FailureCode::CircuitCrashed));
+    let code = if words.starts_with("--check") { FailureCode::OverLimit } else { FailureCode::CircuitCrashed };
+    assert_eq!(cluster.client.batch(id).await.unwrap().code, Some(code));
     assert!(reason.starts_with("slice 2: ") && reason.contains(words), "{reason}");
     cluster.prove(3).await;
     every_worker_is_back(&cluster).await;
