@@ -30,7 +30,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tracing::{info, warn};
-use tutti_executor::{Failure, Limits, SplitBatch, SplitExample, SplitSummary};
+use tutti_executor::{Failure, Limits, SplitBatch, SplitExample, SplitSummary, default_memory_mib, excess_memory_mib};
 use tutti_keys::KeySet;
 use tutti_protocol::SliceId;
 use tutti_records::Digest;
@@ -69,12 +69,13 @@ pub(crate) struct Checker {
 
 impl Checker {
     pub fn new(options: &Options, keys: &KeySet) -> Checker {
-        let rows = keys.manifest.shape.rows() as u64;
+        let shape = &keys.manifest.shape;
+        let rows = shape.rows() as u64;
         let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u32);
         Checker {
             keys: Arc::new(keys.clone()),
             seconds: options.check_time.unwrap_or(SECONDS_BASE + rows / ROWS_PER_SECOND),
-            memory_mib: options.check_memory.unwrap_or(tutti_executor::default_memory_mib(&keys.manifest.shape)),
+            memory_mib: options.check_memory.unwrap_or(default_memory_mib(shape)).max(excess_memory_mib(shape)),
             threads: cores.min(THREADS_MAX).min(keys.manifest.shape.active),
             children: Semaphore::new(CHILDREN_MAX),
             control: Mutex::default(),
@@ -86,7 +87,7 @@ impl Checker {
     /// invalid. Machine trouble never fails a batch, so this tries until it has an answer or is dropped.
     ///
     /// A crash is no answer. But `on_crash` hears of one that a control does not share, with the outcome to give if the
-    /// batch fails for it, and whether it took [too much memory](tutti_executor::excess_memory_mib) for any sound witness.
+    /// batch fails for it, and whether it took [too much memory](excess_memory_mib) for any sound witness.
     pub async fn check(
         &self,
         batch: &SplitBatch,

@@ -114,8 +114,9 @@ pub struct Options {
     /// 2^14 rows of a slice; for splitting, 10]
     #[arg(long, value_name = "SECONDS", value_parser = clap::value_parser!(u64).range(1..))]
     pub check_time: Option<u64>,
-    /// The memory that either may take [default: 2048, and 1 more for each 2^10 rows of a slice]
-    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(1..))]
+    /// The memory that either may take. It must be 512 or more, and a check gets at least a quarter of its slice's default
+    /// [default: 2048, and 1 more for each 2^10 rows of a slice]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u64).range(512..))]
     pub check_memory: Option<u64>,
 }
 

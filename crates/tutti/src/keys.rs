@@ -285,6 +285,8 @@ impl Keys {
     pub async fn make(store: &str, request: &Request, secrecy: Secrecy, circuits: &Arc<dyn Circuits>) -> Result<Self> {
         KeyStore::open(store)?.ensure_vacant().await?;
         let recipe = recipe(request, circuits).await?;
+        let (curve, tried, catalog) = (request.curve(), recipe.clone(), circuits.clone());
+        tokio::task::spawn_blocking(move || crate::example::check(curve, &tried, &*catalog)).await??;
         let bar = match secrecy {
             Secrecy::Real => progress::bar("Making keys", 1),
             Secrecy::TestSeed => progress::spinner("Making INSECURE test keys"),

@@ -36,6 +36,7 @@ mod commands;
 mod connection;
 mod credentials;
 mod description;
+mod example;
 mod files;
 mod filling;
 mod keys;

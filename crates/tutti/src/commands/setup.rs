@@ -154,6 +154,7 @@ impl Options {
     fn make_from_table(self, ceremony: Store, store: &str, circuits: &dyn Circuits) -> Result<()> {
         let curve = self.circuit.curve();
         let recipe = keys::recipe_for_new_keys(&self.circuit, circuits)?;
+        crate::example::check(curve, &recipe, circuits)?;
         let machines = Machines { part: self.sharing.part, threads: self.sharing.setup_threads };
         machines.run(|runner| match curve {
             CurveName::Bn254 => Ceremony::<Bn254>::open(ceremony)?.make_keys(store, &recipe, circuits, runner),

@@ -9,7 +9,7 @@ use crate::queues::Queue;
 use crate::support::*;
 
 const FLAGS: &str = "--circuit random --slices 4 --rows-log2 8 --workers 8 \
-                     --coordinator-flag=--check-time=1 --coordinator-flag=--check-memory=100";
+                     --coordinator-flag=--check-time=1 --coordinator-flag=--check-memory=512";
 
 /// The workers' child processes that have not ended.
 fn executors(cluster: &Cluster) -> Vec<Stat> {
@@ -274,4 +274,20 @@ async fn unrelated_deaths_during_a_witness_fail_nothing() {
     })
     .await;
     cluster.proof(id).await;
+}
+
+#[test]
+fn a_limit_on_memory_that_could_confirm_no_crash_is_refused() {
+    fails_saying(&mut tutti(Folder::new().path(), "coordinator --check-memory 511"), "511 is not in 512..");
+}
+
+#[test]
+fn no_keys_are_made_for_a_circuit_whose_example_fails() {
+    let dir = Folder::new();
+    let mut setup =
+        program(env!("CARGO_BIN_EXE_tutti-poisoned"), dir.path(), &format!("setup --insecure-test-keys {TINY}"));
+    fails_saying(setup.env("POISON_NO_EXAMPLE", "1"), "Circuit::example");
+    std::fs::write(dir.path().join("script"), [Poison::Refuse as u8]).unwrap();
+    fails_saying(setup.env_remove("POISON_NO_EXAMPLE").env("POISON_SCRIPT", "script"), "Circuit::example");
+    succeeds(&mut setup);
 }

@@ -74,7 +74,7 @@ async fn a_batch_that_aborts_in_its_split_takes_no_coordinator_with_it() {
 /// It has time to spare, since a slow machine can take over a second to fill the memory.
 #[tokio::test]
 async fn a_batch_that_eats_memory_in_its_split_takes_no_coordinator_with_it() {
-    let cluster = start("--coordinator-flag=--check-time=1000 --coordinator-flag=--check-memory=100").await;
+    let cluster = start("--coordinator-flag=--check-time=1000 --coordinator-flag=--check-memory=512").await;
     cluster.prove(2).await;
     is_refused(&cluster, Poison::EatMemory, "--check-memory").await;
     assert_eq!(cluster.prove(3).await.batch_id, 2);
