@@ -61,7 +61,7 @@ impl Wanted {
 
 pub(super) async fn list(call: Call, leader: Leading) -> Answer<Json<Vec<Queue>>> {
     let overview = leader.overview(call.caller.scope.clone()).await;
-    Ok(Json(completed(&overview, &leader.hindrances())))
+    Ok(Json(completed(&overview, &leader.hindrances().for_scope(call.caller.scope.as_ref()))))
 }
 
 /// The scheduler's view of these queues, with what it does not know.

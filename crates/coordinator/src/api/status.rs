@@ -35,7 +35,7 @@ pub(super) async fn status(call: Call, leader: Leading) -> Answer<Json<Status>> 
     let (mut members, member_problems) = node.members.describe().await;
     let overview = leader.overview((alone || caller.scope.is_some()).then(|| name.clone())).await;
     let QueueOverview { queue, summary, .. } = leader.queue_in(&overview, &name)?;
-    let (hindrances, health) = (leader.hindrances(), node.ledger.health());
+    let (hindrances, health) = (leader.hindrances().for_scope(caller.scope.as_ref()), node.ledger.health());
     let view = &hindrances.view;
     let record = view.state().queue(&name).ok_or_else(|| Refusal::NoSuchQueue(name.clone()))?;
     let progress = view.state().progress(&name);
@@ -166,7 +166,7 @@ fn circuit(manifest: &Manifest, state_length: usize) -> Circuit {
 
 pub(super) async fn snapshot(call: Call, leader: Leading) -> Answer<Json<Snapshot>> {
     let mut snapshot = leader.snapshot(call.caller.scope.clone()).await;
-    let hindrances = leader.hindrances();
+    let hindrances = leader.hindrances().for_scope(call.caller.scope.as_ref());
     snapshot.queues.iter_mut().for_each(|queue| hindrances.complete(queue));
     let revoked = call.node.credentials.revoked().borrow().iter().cloned().collect();
     Ok(Json(Snapshot { revoked, ..snapshot }))

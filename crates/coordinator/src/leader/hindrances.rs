@@ -2,6 +2,7 @@
 
 use tutti_api::Queue;
 use tutti_ledger::View;
+use tutti_records::QueueName;
 
 use super::Leader;
 
@@ -22,6 +23,12 @@ impl Leader {
 }
 
 impl Hindrances<'_> {
+    /// The ledger's own words can name any queue, so a token for one queue is not given them.
+    pub fn for_scope(self, scope: Option<&QueueName>) -> Self {
+        let discreet = |why| if scope.is_some() { "the leader cannot save batches now".into() } else { why };
+        Hindrances { obstacle: self.obstacle.map(discreet), ..self }
+    }
+
     /// Adds to the scheduler's view of a queue what the scheduler does not know.
     pub fn complete(&self, queue: &mut Queue) {
         let (leader, state) = (self.leader, self.view.state());

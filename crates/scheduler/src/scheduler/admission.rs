@@ -60,7 +60,9 @@ impl Survey<'_> {
         let (why, wait) = if is_new && (alive < needed || slices > 0) {
             (Shortage::Connecting { alive, needed }, Duration::ZERO)
         } else if alive < needed {
-            let why = self.why_none_can_open(set).map(|reason| Shortage::Unable { alive: self.census().alive, reason });
+            let why = self
+                .why_none_can_open(queue, set)
+                .map(|reason| Shortage::Unable { alive: self.census().alive, reason });
             (why.unwrap_or(Shortage::Workers { alive, needed }), self.wait_for_workers(queue))
         } else if slices > 0 && !self.has_room_for_keys(set, size) {
             (Shortage::Room { slices }, HINT_MAX)
@@ -75,13 +77,17 @@ impl Survey<'_> {
     }
 
     /// One worker's reason, if every live one has said that it cannot prove with these keys.
-    fn why_none_can_open(&self, set: KeySetId) -> Option<String> {
+    fn why_none_can_open(&self, queue: &Queue, set: KeySetId) -> Option<String> {
+        let own = &queue.record.sets[queue.record.sets.in_service().find(|&index| queue.set_id(index) == set)?].name;
         let live = self.troubled_by(set).filter(|worker| worker.is_alive());
         let reasons = Vec::from_iter(live.filter_map(|worker| match worker.ability(set)? {
             Ability::Unable(reason) => Some(reason),
             Ability::Able { .. } => None,
         }));
-        reasons.first().filter(|_| reasons.len() == self.census().alive as usize).map(|&reason| reason.clone())
+        reasons
+            .first()
+            .filter(|_| reasons.len() == self.census().alive as usize)
+            .map(|reason| self.words_for(set, own, reason).into())
     }
 
     /// Whether a batch would be admitted only by counting on workers that may have died unnoticed, since probes grow rare

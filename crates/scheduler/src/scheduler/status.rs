@@ -215,6 +215,7 @@ impl Survey<'_> {
         let mut reported = Vec::new();
         for worker in self.troubled_by(set) {
             if let Some(Ability::Unable(reason)) = worker.ability(set) {
+                let reason = self.words_for(set, name, reason);
                 reported.push((format!("cannot get ready for the keys `{name}`: {reason}"), worker));
             }
             if worker.keeps_crashing(set) {
@@ -222,7 +223,7 @@ impl Survey<'_> {
                 reported.push((problem.into(), worker));
             }
             let of_set = worker.problems.iter().filter(|(of, _)| *of == set);
-            reported.extend(of_set.map(|(_, problem)| (problem.clone(), worker)));
+            reported.extend(of_set.map(|(_, problem)| (self.words_for(set, name, problem).into(), worker)));
         }
         let mut problems = name_workers(reported);
         if self.key_sets[set].costs.is_none() {
@@ -236,6 +237,19 @@ impl Survey<'_> {
             ));
         }
         problems
+    }
+
+    /// A worker's words on a set of keys, for the clients of a queue that has the set in the folder `own`. A worker
+    /// reads a set from every queue's folder, and a folder often has its queue's name.
+    pub(super) fn words_for<'w>(&self, set: KeySetId, own: &str, words: &'w str) -> &'w str {
+        let keys = &self.key_sets[set].keys;
+        let is_anothers =
+            |word: &str| word != own && keys.other_folders.iter().chain([&keys.name]).any(|it| it == word);
+        let parts = words.split(|it: char| !it.is_ascii_alphanumeric() && !"._-".contains(it));
+        match parts.flat_map(|part| [part, part.trim_end_matches('.')]).any(is_anothers) {
+            true => "it has trouble with another folder of these keys; see its log",
+            false => words,
+        }
     }
 
     /// A leader knows no names from before its term, so it can only count the workers that were gone by then. A fleet with

@@ -209,3 +209,68 @@ async fn a_missing_folder_does_not_stop_a_queue_that_has_the_same_keys_in_its_ow
     .await;
     assert!(has_opened_both(), "the other folder is not tried");
 }
+
+/// What a token for the queue `inkwell` can read of the cluster.
+async fn tenants_view(cluster: &Cluster, token: &str) -> String {
+    let mut view = String::new();
+    for path in ["/v1/queues/inkwell/status", "/v1/queues/inkwell/keys", "/v1/queues", "/v1/cluster"] {
+        view += &ask_until_answered(cluster, "coordinator-0", "GET", path, token).await.text().await.unwrap();
+    }
+    view
+}
+
+#[tokio::test]
+async fn a_queues_token_is_not_told_of_another_queues_folder() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    for queue in ["secret-rival", "inkwell"] {
+        fill(&cluster, queue, 7);
+        add(&cluster, queue).await;
+    }
+    let token = succeeds(&mut cluster.tutti("credentials add-token ink --role=read --queue=inkwell"));
+    let token = token.trim();
+    eventually("the token is taken", async || tenants_view(&cluster, token).await.contains("inkwell")).await;
+    cluster.end("worker-0", Signal::KILL).await;
+    std::fs::remove_dir_all(cluster.dir().join("keys/secret-rival")).unwrap();
+    cluster.wipe("worker-0");
+    cluster.restart("worker-0", &[]);
+    eventually("the tenant hears of the worker's trouble", async || {
+        let view = tenants_view(&cluster, token).await;
+        assert!(!view.contains("secret-rival"), "{view}");
+        view.contains("another folder")
+    })
+    .await;
+    eventually("the operator is told the folder", async || cluster.has_problem("keys/secret-rival").await).await;
+}
+
+#[tokio::test]
+async fn a_queues_token_is_not_told_what_is_wrong_with_the_archive() {
+    let unshare = || {
+        let mut command = std::process::Command::new("unshare");
+        command.args(["--map-root-user", "--mount"]);
+        command
+    };
+    if !unshare().arg("true").status().is_ok_and(|status| status.success()) {
+        return eprintln!("SKIPPED: this test needs a kernel that lets users make namespaces");
+    }
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    fill(&cluster, "inkwell", 7);
+    add(&cluster, "inkwell").await;
+    let token = succeeds(&mut cluster.tutti("credentials add-token ink --role=read --queue=inkwell"));
+    cluster.end("coordinator-0", Signal::TERM).await;
+    // The archive turns read-only once the shell's input ends.
+    let script = r#"mount --bind "$0" "$0" && exec 3<&0 && { (read _ <&3; until mount -o remount,bind,ro "$0"; do :; done) & exec "$@"; }"#;
+    let mut on_own_mount = unshare();
+    on_own_mount.args(["sh", "-c", script]).arg(cluster.archive()).args(cluster.argv("coordinator-0"));
+    let mut coordinator =
+        Running(on_own_mount.stdin(std::process::Stdio::piped()).stderr(cluster.new_log("own-mount")).spawn().unwrap());
+    cluster.prove(1).await;
+    drop(coordinator.0.stdin.take());
+    eventually("the tenant hears that no batch can be saved", async || {
+        let change = cluster.request("coordinator-0", "POST", "/v1/batches").body(cluster.generate(2));
+        let _ = change.timeout(std::time::Duration::from_secs(1)).send().await;
+        let view = tenants_view(&cluster, token.trim()).await;
+        assert!(!view.contains("Read-only"), "{view}");
+        view.contains("cannot save batches")
+    })
+    .await;
+}
