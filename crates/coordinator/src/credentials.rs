@@ -38,12 +38,18 @@ impl Credentials {
         };
         let with_expiries = |authority: Authority| Ok((authority, authority.expiries(&options.credentials)?));
         let expiries = Authority::ALL.into_iter().filter(is_used).map(with_expiries).collect::<Result<_, Error>>()?;
-        Ok(Self::new(&options.credentials, expiries, coordinator_certificate(&options.credentials)?.expires))
+        let own_expiry = coordinator_certificate(&options.credentials)?.expires;
+        Ok(Self::new(&options.credentials, expiries, own_expiry, options.workers as usize))
     }
 
-    fn new(dir: &Path, expiries: Vec<(Authority, Vec<OffsetDateTime>)>, own_expiry: OffsetDateTime) -> Self {
+    fn new(
+        dir: &Path,
+        expiries: Vec<(Authority, Vec<OffsetDateTime>)>,
+        own_expiry: OffsetDateTime,
+        workers_expected: usize,
+    ) -> Self {
         let revoked = watch::Sender::default();
-        let admissions = Admissions::new(dir, revoked.subscribe());
+        let admissions = Admissions::new(dir, revoked.subscribe(), workers_expected);
         Credentials { expiries, own_expiry, admissions, revoked, revoked_digests: Mutex::default() }
     }
 
@@ -111,7 +117,7 @@ mod tests {
 
     #[test]
     fn a_bad_bit_in_a_revoked_name_revokes_no_other() {
-        let credentials = Credentials::new(Path::new("unread"), Vec::new(), OffsetDateTime::UNIX_EPOCH);
+        let credentials = Credentials::new(Path::new("unread"), Vec::new(), OffsetDateTime::UNIX_EPOCH, 0);
         credentials.add_revoked(names(["lost-in-a-restore", "worker-1"]));
         credentials.revoked.send_replace(names(["lost-in-a-restore", "worker-0"]));
         let watcher = credentials.revoked();

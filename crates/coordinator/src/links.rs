@@ -268,7 +268,8 @@ mod tests {
         let folder = tempfile::tempdir().unwrap();
         let dir = &folder.path().join("credentials");
         credentials::create(dir).unwrap();
-        let (tls, admissions) = (Tls::load(dir).unwrap(), Admissions::new(dir, watch::Sender::default().subscribe()));
+        let (tls, admissions) =
+            (Tls::load(dir).unwrap(), Admissions::new(dir, watch::Sender::default().subscribe(), 0));
         let acceptor = Acceptor::new(&credentials::coordinator(dir).unwrap(), admissions).unwrap();
         let listener = tutti_net::listen(([127, 0, 0, 1], 0).into()).unwrap();
         let remote = Remote::new(listener.local_addr().unwrap().to_string(), tls.clone());

@@ -29,6 +29,8 @@ pub struct Admissions {
     reading: Arc<tokio::sync::Mutex<bool>>,
     /// How many links of joined workers have each label, and each token's id. No label looks like such an id.
     in_use: Mutex<BTreeMap<String, usize>>,
+    /// So a token's thief cannot use up the open files, and an operator can still withdraw that token.
+    links_per_token_max: usize,
 }
 
 /// One link's leave to stay, until it is dropped.
@@ -45,14 +47,16 @@ pub(crate) fn name_of(label: &str, public_key: &[u8]) -> String {
 }
 
 impl Admissions {
-    /// Goes by the join tokens among these `credentials`, and refuses the names and the tokens' ids in `revoked`.
-    pub fn new(credentials: &Path, revoked: watch::Receiver<BTreeSet<String>>) -> Arc<Self> {
+    /// Goes by the join tokens among these `credentials`, and refuses the names and the tokens' ids in `revoked`. One token
+    /// may hold as many links as a lobby has strangers, on top of `workers_expected`.
+    pub fn new(credentials: &Path, revoked: watch::Receiver<BTreeSet<String>>, workers_expected: usize) -> Arc<Self> {
         Arc::new(Admissions {
             credentials: credentials.into(),
             revoked,
             join_tokens: watch::Sender::default(),
             reading: Arc::default(),
             in_use: Mutex::default(),
+            links_per_token_max: workers_expected + crate::Lobby::capacity(),
         })
     }
 
@@ -103,8 +107,12 @@ impl Admissions {
     /// Lets a link in, by what its certificate says. Only a joined worker's has a token's id.
     pub(crate) fn admit(self: &Arc<Self>, certified: &str, token_id: Option<String>) -> Result<Admission, Refusal> {
         self.check(certified, token_id.as_deref())?;
+        let mut in_use = self.in_use.lock();
+        if let Some(id) = token_id.as_ref().filter(|&id| in_use.get(id) >= Some(&self.links_per_token_max)) {
+            return Err(Refusal::TooManyLinks(id.clone(), self.links_per_token_max));
+        }
         let admission = Admission { admissions: self.clone(), certified: certified.into(), token_id };
-        admission.uses().for_each(|word| *self.in_use.lock().entry(word.into()).or_default() += 1);
+        admission.uses().for_each(|word| *in_use.entry(word.into()).or_default() += 1);
         Ok(admission)
     }
 
@@ -174,7 +182,7 @@ mod tests {
 
     #[tokio::test]
     async fn nothing_is_kept_of_ten_thousand_names() {
-        let admissions = Admissions::new(Path::new("unread"), watch::Sender::default().subscribe());
+        let admissions = Admissions::new(Path::new("unread"), watch::Sender::default().subscribe(), 0);
         let mut list = JoinTokens::default();
         let token = list.add("").unwrap();
         admissions.join_tokens.send_replace(list);
@@ -187,5 +195,19 @@ mod tests {
             assert_eq!(admissions.in_use.lock().len(), 2);
         }
         assert!(admissions.in_use.lock().is_empty());
+    }
+
+    #[test]
+    fn one_token_cannot_hold_half_of_the_open_files_or_keep_another_out() {
+        let admissions = Admissions::new(Path::new("unread"), watch::Sender::default().subscribe(), 0);
+        let mut list = JoinTokens::default();
+        let [stolen, honest] = [(); 2].map(|()| list.add("").unwrap().id());
+        admissions.join_tokens.send_replace(list);
+        let admit = |token: &String| admissions.admit("spot", Some(token.clone()));
+        let tries = (crate::host::open_files_max() / 2).min(100_000);
+        let mut held = Vec::from_iter((0..tries).map_while(|_| admit(&stolen).ok()));
+        assert!(held.len() < tries && admit(&honest).is_ok() && admissions.admit("own", None).is_ok());
+        held.pop();
+        assert!(admit(&stolen).is_ok());
     }
 }

@@ -41,4 +41,9 @@ pub(crate) enum Refusal {
     Revoked(String),
     #[error("{0}")]
     BadName(String),
+    #[error(
+        "the join token with the id {0} has {1} links here already; if those are yours, raise the coordinator's --workers or \
+         its limit on open files, and otherwise withdraw the token"
+    )]
+    TooManyLinks(String, usize),
 }

@@ -41,7 +41,7 @@ impl Cluster {
 
 fn accept_one(identity: &Identity) -> (String, JoinHandle<Result<Caller, Error>>) {
     let acceptor =
-        Acceptor::new(identity, Admissions::new("unread".as_ref(), watch::Sender::default().subscribe())).unwrap();
+        Acceptor::new(identity, Admissions::new("unread".as_ref(), watch::Sender::default().subscribe(), 0)).unwrap();
     let listener = tutti_net::listen(([127, 0, 0, 1], 0).into()).unwrap();
     let address = listener.local_addr().unwrap().to_string();
     (address, tokio::spawn(async move { acceptor.accept(listener.accept().await?.0).await }))

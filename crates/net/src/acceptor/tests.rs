@@ -111,7 +111,7 @@ impl Rig {
 }
 
 fn acceptor(dir: &Path, revoked: &watch::Sender<BTreeSet<String>>) -> Acceptor {
-    Acceptor::new(&credentials::coordinator(dir).unwrap(), Admissions::new(dir, revoked.subscribe())).unwrap()
+    Acceptor::new(&credentials::coordinator(dir).unwrap(), Admissions::new(dir, revoked.subscribe(), 0)).unwrap()
 }
 
 fn hello(name: &str) -> Hello {
