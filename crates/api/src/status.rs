@@ -51,6 +51,9 @@ pub struct Status {
     pub circuit: Option<Circuit>,
     /// Every queue that the caller's token is for, the oldest first.
     pub queues: Vec<Queue>,
+    /// The names of the removed queues that the token is for. Their outcomes can still be read.
+    #[serde(default)]
+    pub removed_queues: Vec<String>,
     /// The coordinators that the leader has heard from since it started, by name.
     pub coordinators: Vec<Coordinator>,
     /// The members that keep the ledger's archive, as they were a moment ago. A folder or a bucket has none.

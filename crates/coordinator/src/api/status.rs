@@ -60,6 +60,9 @@ pub(super) async fn status(call: Call, leader: Leading) -> Answer<Json<Status>> 
     hindrances.complete(&mut own);
     let current = &record.sets[record.sets.current];
     let keys = node.keyring.get(current).and_then(Result::ok);
+    let is_shown = |queue: &str| caller.scope.as_ref().is_none_or(|scope| **scope == *queue);
+    let removed = view.state().queues().into_iter().filter(|queue| queue.is_removed && is_shown(&queue.name));
+    let removed_queues = removed.map(|queue| queue.name.to_string()).collect();
     let status = Status {
         name: caller.via.unwrap_or_else(|| node.name.clone()),
         leader: node.name.clone(),
@@ -89,6 +92,7 @@ pub(super) async fn status(call: Call, leader: Leading) -> Answer<Json<Status>> 
         credentials: Some(node.credentials.status(&node.workers)),
         circuit: keys.map(|keys| circuit(&keys.manifest, keys.proof_system.state_length())),
         queues: completed(&overview, &hindrances),
+        removed_queues,
         coordinators: coordinators(&node, &health),
         ledger: members,
         ledger_id: view.state().ledger().to_string(),
