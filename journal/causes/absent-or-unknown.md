@@ -18,6 +18,7 @@ Lost data:
 
 Wrong answers:
 
+- [`submit` took a new key when it could not open its note](../bugs/unreadable-note-got-a-new-key.md)
 - [A stray ledger denied a saved batch, or got a new worker](../bugs/stray-ledger-denied-a-saved-batch.md)
 - [A dry run removed a queue](../bugs/unknown-parameters-were-ignored.md)
 - [A producer that died sealed a short batch, and a blank file packed an empty one](../bugs/dead-producer-sealed-a-batch.md)

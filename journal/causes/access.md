@@ -16,6 +16,9 @@
 
 Wrong answers:
 
+- [A join token's thief could use up a coordinator's open files](../bugs/join-token-used-up-files.md)
+- [A queue's token read the ledger's error](../bugs/tenant-read-the-ledgers-error.md)
+- [A queue's token read another queue's name](../bugs/tenant-read-anothers-folder.md)
 - [`--queue ..` submitted to the queue `default`](../bugs/a-name-of-dots-reached-another-queue.md)
 
 Who gets in, and what they can do:

@@ -15,6 +15,7 @@ batch. Queues, executors and replays each added a term that the sums lacked.
 
 Crashes and hangs:
 
+- [`--rewind-from` could not name a long state](../bugs/long-state-could-not-be-named.md)
 - [A forced switch to keys that were too large ended every worker](../bugs/oversized-keys-ended-workers.md)
 - [After a restart, a worker with little memory refused the keys that it had been proving with](../bugs/restarted-worker-refused-the-main-keys.md)
 - [A worker's old orders for a proven batch kept it from every other batch](../bugs/old-orders-held-a-workers-memory.md)

@@ -54,6 +54,7 @@ Other broken promises:
 
 Wrong answers:
 
+- [`tutti outcomes` printed nothing while the archive was down](../bugs/outcomes-needed-the-archive.md)
 - [The status shows a member that has just been paused as working](../bugs/paused-member-showed-as-working.md)
 - [The status said `admitting` while the archive took no bodies](../bugs/status-admitted-while-the-archive-took-no-bodies.md)
 - [A standby said that no leader answered, while the leader waited for its archive](../bugs/standby-gave-up-on-a-slow-leader.md)

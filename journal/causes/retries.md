@@ -21,6 +21,12 @@ Lost data:
 
 Wrong answers:
 
+- [A `POST` overtook the batch before it, in three more ways](../bugs/post-overtook-in-three-ways.md)
+- [A change was made, and was answered "Nothing was changed"](../bugs/change-was-made-and-refused.md)
+- [A standby blamed a whole upload for its own link](../bugs/standby-blamed-an-upload-for-its-link.md)
+- [Clients took a gateway's answers for the cluster's](../bugs/gateways-answers-were-final.md)
+- [A killed `submit --rewind` that was run again abandoned later proofs](../bugs/rerun-rewind-abandoned-later-proofs.md)
+- [A refused upload hung for ever](../bugs/refused-upload-hung-for-ever.md)
 - [Clients went on in silence when ids fell](../bugs/clients-follow-falling-ids.md)
 - [A rewind under a used idempotency key returned the failed id](../bugs/rewind-under-a-used-key.md)
 - [`submit` reported a refusal for a saved batch, and `cancel` believed a sign-in page](../bugs/client-believes-the-wrong-answer.md)

@@ -26,6 +26,7 @@ Lost data:
 
 Wrong answers:
 
+- [`submit` dropped `--rewind-from` beside an idempotency key](../bugs/rewind-from-was-dropped.md)
 - [`helm rollback` could make a second ledger](../bugs/rollback-made-a-second-ledger.md)
 - [The documented step back proved a cancelled batch](../bugs/step-back-proved-a-cancelled-batch.md)
 - [The build without an archive refuses a backup that has a smaller size's key](../bugs/oldest-build-refuses-todays-backup.md)

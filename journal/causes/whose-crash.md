@@ -17,6 +17,8 @@ Its rules were spread over four files, with a second form for uploads, so each n
 
 Wrong answers:
 
+- [A crashing batch could wait for ever with no fault of any machine](../bugs/crashing-batch-waited-with-no-fault.md)
+- [A valid batch that passed a limit was called a crash](../bugs/limit-was-called-a-crash.md)
 - [A machine's fault failed a valid batch, on a leader that had proven nothing](../bugs/valid-batch-failed-on-a-fresh-leader.md)
 - [A passing fault of the leader, with one faulty worker, failed a valid batch](../bugs/two-faults-failed-a-valid-batch.md)
 - [A leader's trouble with its splits was blamed on batches, or stopped the cluster](../bugs/a-leaders-trouble-with-its-splits.md)
