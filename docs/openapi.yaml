@@ -841,8 +841,9 @@ components:
       in: query
       description: >-
         As `rewind`, but save the batch only if the last proof ends at this state, or if the chain has no proof. Give the
-        state's words as a receipt spells them, with commas between.
-      schema: { type: string, pattern: "^0x[0-9a-fA-F]{64}(,0x[0-9a-fA-F]{64})*$" }
+        state's words as a receipt spells them, with commas between. A request's head may have 16 KiB, so for a long state give
+        `blake3:` and the hex of the BLAKE3 digest of its words' bytes.
+      schema: { type: string, pattern: "^(blake3:[0-9a-fA-F]{64}|0x[0-9a-fA-F]{64}(,0x[0-9a-fA-F]{64})*)$" }
     IdempotencyKey:
       name: Idempotency-Key
       in: header

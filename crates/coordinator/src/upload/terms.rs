@@ -46,11 +46,7 @@ impl Terms {
     }
 
     pub fn conditions(&self) -> Conditions {
-        let chain_end = match &self.rewind {
-            Rewind::From(state) => Some(tutti_records::digest(state.as_flattened())),
-            Rewind::No | Rewind::Yes => None,
-        };
-        Conditions { id: self.id, chain_end }
+        Conditions { id: self.id, chain_end: self.rewind.chain_end() }
     }
 
     /// The same for every copy of this upload, so that a later copy can take an abandoned one's place.
