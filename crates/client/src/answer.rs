@@ -18,8 +18,8 @@ pub(crate) type Form = fn(&[u8]) -> bool;
 pub(crate) enum Reply {
     Success(Bytes),
     Problem(Problem),
-    /// With its status, and the start of its body.
-    Foreign(String),
+    /// With words for a person, which quote the start of its body.
+    Foreign(StatusCode, String),
 }
 
 impl Reply {
@@ -37,10 +37,13 @@ impl Reply {
             return Reply::Problem(problem);
         }
         let start = String::from_utf8_lossy(&body[..body.len().min(200)]);
-        Reply::Foreign(format!(
-            "{status}: {} (that is not a Tutti coordinator's answer; check the URL, and any gateway in front of it)",
-            Vec::from_iter(start.split_whitespace()).join(" ")
-        ))
+        Reply::Foreign(
+            status,
+            format!(
+                "{status}: {} (that is not a Tutti coordinator's answer; check the URL, and any gateway in front of it)",
+                Vec::from_iter(start.split_whitespace()).join(" ")
+            ),
+        )
     }
 }
 

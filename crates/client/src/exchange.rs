@@ -62,6 +62,7 @@ pub(crate) enum AttemptError {
     Failed(String),
     /// A gateway has answered. It may have passed the request on, and the pause that it asks for holds only for itself.
     Foreign {
+        status: StatusCode,
         retry_after: Duration,
         detail: String,
     },
@@ -90,6 +91,11 @@ impl Client {
             Err(
                 AttemptError::Rejected { status: 400 | 413 | 422, .. } | AttemptError::Final(Error::IdIsTaken { .. }),
             ) if matches!(request.body, Body::Open(_)) => {}
+            Err(error) if skipped.is_some() && error.is_unanswered() => {
+                let is_refusal = |status: StatusCode| status.is_client_error() || status == StatusCode::NOT_IMPLEMENTED;
+                request.note_failed_resume(matches!(error, AttemptError::Foreign { status, .. } if is_refusal(status)));
+                return Err(error);
+            }
             answer => return answer,
         }
         self.exchange_once(coordinator, request, None, &progress).await
@@ -160,14 +166,10 @@ impl Client {
         let answer = async {
             let response = self.of_its_ledger(send(request, http).await?)?;
             let (reply, headers) = read(request, response, progress).await?;
-            match (&reply, skipped) {
-                // The coordinator lacks those bytes after all.
-                (Reply::Problem(_), Some(_)) if headers.get(UPLOAD_COMPLETE).is_none_or(|it| it != "?1") => {
-                    return Err(AttemptError::Rejected { status: NOT_RESUMED, detail: String::new() });
-                }
-                // The gateway may not pass the method on.
-                (Reply::Foreign(_), Some(_)) => request.forget_attempts(),
-                _ => {}
+            // The coordinator lacks those bytes after all.
+            let is_resumed = headers.get(UPLOAD_COMPLETE).is_some_and(|it| it == "?1");
+            if skipped.is_some() && matches!(reply, Reply::Problem(_)) && !is_resumed {
+                return Err(AttemptError::Rejected { status: NOT_RESUMED, detail: String::new() });
             }
             judge(request, self.at_least, reply, &headers)
         };
@@ -237,7 +239,7 @@ fn judge(request: &Request, at_least: u64, reply: Reply, headers: &HeaderMap) ->
     let retry_after = retry_after(headers).unwrap_or_default().clamp(RETRY_PAUSE, RETRY_AFTER_MAX);
     let problem = match reply {
         Reply::Success(body) => return Ok(body),
-        Reply::Foreign(detail) => return Err(AttemptError::Foreign { retry_after, detail }),
+        Reply::Foreign(status, detail) => return Err(AttemptError::Foreign { status, retry_after, detail }),
         Reply::Problem(problem) => problem,
     };
     if let Some(error) = misfit(request, at_least, &problem) {

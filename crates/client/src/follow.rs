@@ -1,8 +1,13 @@
 //! Reading a queue's outcomes in order, and noticing if the cluster forgets one that was read.
 
+use std::time::Duration;
+
 use crate::answer::json;
 use crate::request::Request;
-use crate::{Batch, Client, Error, POLL_PAUSE, POLL_TIME_MAX, State};
+use crate::{Batch, Client, Error, PAGE_OUTCOMES_MAX, POLL_PAUSE, POLL_TIME_MAX, State};
+
+/// It is enough to ask three coordinators.
+const ONE_OUTCOME_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// A place in a queue's outcomes.
 ///
@@ -25,7 +30,12 @@ impl Client {
 impl Follower {
     /// The next outcomes. There may be none yet.
     pub async fn next_page(&mut self) -> Result<Vec<Batch>, Error> {
-        let page = self.client.outcomes_after(self.after).await?;
+        let page = match self.client.outcomes_after(self.after).await {
+            Err(error @ Error::GaveUp { .. }) => {
+                Some(self.one_by_one().await).filter(|it| !it.is_empty()).ok_or(error)?
+            }
+            page => page?,
+        };
         // Only now, so that the page cannot be from a later ledger than the one that was checked.
         self.check_place().await?;
         if let Some(last) = page.last() {
@@ -48,6 +58,24 @@ impl Follower {
             tokio::time::sleep(POLL_PAUSE).await;
         }
         Ok(())
+    }
+
+    /// The next outcomes that can be read while the archive is down. Only a page that is not full needs the archive.
+    async fn one_by_one(&self) -> Vec<Batch> {
+        let (client, mut page) =
+            (self.client.clone().with_patience(self.client.patience.min(ONE_OUTCOME_WAIT_MAX)), Vec::new());
+        loop {
+            let after = page.last().map_or(self.after, |last: &Batch| last.batch_id);
+            match client.get::<Vec<Batch>>(&client.in_queue(&format!("outcomes?after={after}&limit=1"))).await {
+                Ok(next)
+                    if next.first().is_some_and(|it| it.batch_id > after)
+                        && page.len() < PAGE_OUTCOMES_MAX as usize =>
+                {
+                    page.extend(next)
+                }
+                _ => return page,
+            }
+        }
     }
 
     async fn check_place(&mut self) -> Result<(), Error> {

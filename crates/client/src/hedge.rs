@@ -149,7 +149,7 @@ impl Client {
                             (DENIED_PAUSE, format!("{status}: {detail}"))
                         }
                         Err(AttemptError::Unreachable(detail) | AttemptError::Failed(detail)) => (RETRY_PAUSE, detail),
-                        Err(AttemptError::Foreign { retry_after, detail }) => (retry_after, detail),
+                        Err(AttemptError::Foreign { retry_after, detail, .. }) => (retry_after, detail),
                         Err(AttemptError::Refused { everywhere, retry_after, detail }) => {
                             refusals += 1;
                             if everywhere {

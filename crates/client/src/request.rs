@@ -1,7 +1,7 @@
 //! What the client asks, apart from whom it asks and how often.
 
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -18,6 +18,8 @@ pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(750);
 /// A request's body adds its upload time at this rate to the delay, so that two copies of it do not compete for a
 /// healthy link.
 const UPLOAD_BYTES_PER_S: f64 = 10e6;
+/// More than the coordinators that one upload is likely to lose.
+const FAILED_RESUMES_MAX: u32 = 4;
 
 pub(crate) struct Request {
     pub method: Method,
@@ -35,6 +37,7 @@ pub(crate) struct Request {
     pub has_ticket: bool,
     has_unanswered_copy: AtomicBool,
     was_attempted: AtomicBool,
+    failed_resumes: AtomicU32,
     /// A coordinator that has just shown that it leads, or is quick, and so gets the next attempt.
     next: Mutex<Option<usize>>,
 }
@@ -66,6 +69,7 @@ impl Request {
             has_ticket: false,
             has_unanswered_copy: false.into(),
             was_attempted: false.into(),
+            failed_resumes: 0.into(),
             next: Mutex::default(),
         }
     }
@@ -128,9 +132,13 @@ impl Request {
         self.was_attempted.swap(true, Relaxed)
     }
 
-    /// Makes the next attempt send the body from its start, as the first did.
-    pub fn forget_attempts(&self) {
-        self.was_attempted.store(false, Relaxed);
+    /// Notes that no coordinator has answered a resumed attempt. A gateway may not pass the method on, so the next attempt
+    /// sends the body from its start: at once if a gateway has refused it, and otherwise after a few tries.
+    pub fn note_failed_resume(&self, is_refused: bool) {
+        if is_refused || self.failed_resumes.fetch_add(1, Relaxed) + 1 >= FAILED_RESUMES_MAX {
+            self.failed_resumes.store(0, Relaxed);
+            self.was_attempted.store(false, Relaxed);
+        }
     }
 
     /// Replaces the coordinator that gets the next attempt, and gives the one before.

@@ -511,7 +511,8 @@ async fn a_gateways_hint_holds_up_no_other_coordinator() {
 
 #[tokio::test]
 async fn a_batch_is_sent_whole_after_any_answer_of_a_gateways_to_its_rest() {
-    for status in [StatusCode::METHOD_NOT_ALLOWED, StatusCode::BAD_GATEWAY, StatusCode::SERVICE_UNAVAILABLE] {
+    // A 100 is no answer, and the connection then ends.
+    for status in [405, 502, 503, 100].map(|status| StatusCode::from_u16(status).unwrap()) {
         let methods = Arc::new(Mutex::new(Vec::new()));
         let answer = async move |method: Method, _: axum::body::Bytes| {
             let mut methods = methods.lock().unwrap();
@@ -528,4 +529,26 @@ async fn a_batch_is_sent_whole_after_any_answer_of_a_gateways_to_its_rest() {
         let batch = vec![0; tutti_client::api::RESUMABLE_BYTES_MIN];
         client(&[&url]).submit_as(7, batch.into(), Rewind::No).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_follower_gets_the_published_outcomes_while_the_archive_is_down() {
+    let answer = async |uri: axum::http::Uri| {
+        let (status, body) = match uri.query() {
+            Some("after=0&limit=1") => (200, r#"[{"batch_id": 1, "state": "failed", "reason": ""}]"#),
+            Some("after=1&limit=1") => (200, r#"[{"batch_id": 2, "state": "failed", "reason": ""}]"#),
+            _ => DOWN,
+        };
+        (StatusCode::from_u16(status).unwrap(), body)
+    };
+    let (url, listener) = silent().await;
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let read = async || client(&[&url]).with_patience(Duration::from_secs(1)).follow(0).next_page().await;
+    // A stall of this machine can cut one try short.
+    for _ in 0..20 {
+        if read().await.is_ok_and(|page| page.len() == 2) {
+            return;
+        }
+    }
+    panic!("the outcomes were never read");
 }
