@@ -1221,7 +1221,10 @@ components:
         description: The circuit refuses the batch, or a constraint is broken. The same batch would fail again.
         type: string
       - const: circuit_crashed
-        description: 'The circuit''s code crashed on the batch, or passed its limit of time or memory, on the leader and on workers. The batch may be valid: mend the circuit or raise the limit, and submit it again.'
+        description: 'The circuit''s code crashed on the batch, on the leader and on workers. The batch may be valid: mend the circuit, and submit it again.'
+        type: string
+      - const: over_limit
+        description: 'The circuit''s code passed the coordinators'' limit of time or memory. The batch may be valid: raise the limit that the reason names, and submit it again.'
         type: string
       - const: broken_chain
         description: It does not start where the last proof ended.
@@ -1631,6 +1634,9 @@ components:
           type:
           - integer
           - 'null'
+        source:
+          description: Always `tutti`. An error without it is a gateway's, and says nothing of the request, which may have got through.
+          type: string
         status:
           description: The HTTP status.
           type: integer
@@ -2019,6 +2025,11 @@ components:
         ready:
           description: Whether every expected worker is alive and holds all its keys, and none is in a long try.
           type: boolean
+        removed_queues:
+          description: The names of the removed queues that the token is for. Their outcomes can still be read.
+          items:
+            type: string
+          type: array
         workers:
           $ref: '#/components/schemas/Workers'
           description: The workers.
