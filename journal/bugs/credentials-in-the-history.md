@@ -6,8 +6,8 @@
 **Cause.** `tutti setup` with no `--dir` writes to the current folder, and git did not ignore what it wrote.
 
 **Fix.** Git ignores `/credentials/` and `/keys/`, and [the changelog](../../CHANGELOG.md) tells such a cluster to make new credentials.
-Nothing else trusts the old ones. They are still in the history.
+They are still in the history, so `tutti setup` and `tutti up` refuse a folder that trusts their authority.
 
-**Test.** None, since no code was at fault.
+**Test.** `the_credentials_that_were_once_published_are_not_kept`.
 
 **Cost.** None.

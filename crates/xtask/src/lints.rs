@@ -13,9 +13,13 @@ pub fn jobs() -> Vec<Job<'static>> {
     vec![
         Job::new("tidy", Computing, (1, 5), |turn| tidy(&turn.sh)),
         Job::new("rustfmt", Computing, (1, 5), |turn| run_quietly(&turn.sh, cmd!(turn.sh, "cargo fmt --all --check"))),
-        Job::new("clippy", Computing, (6, 180), |turn| clippy(&turn.sh, &["--workspace", "--all-targets"])),
+        Job::new("clippy", Computing, (6, 180), |turn| clippy(&turn.sh, &["--workspace", "--all-targets"], "warnings")),
+        Job::new("clippy, on errors that are taken for absence", Computing, (3, 70), |turn| {
+            let programs = ["--workspace", "--exclude=xtask", "--exclude=tutti-testing"];
+            clippy(&turn.sh, &programs, "clippy::disallowed_methods")
+        }),
         Job::new("clippy, without the optional features", Computing, (3, 70), |turn| {
-            clippy(&turn.sh, &["--package=tutti", "--no-default-features"])
+            clippy(&turn.sh, &["--package=tutti", "--no-default-features"], "warnings")
         }),
         Job::new("rustfmt and clippy, on the settler", Computing, (3, 60), |turn| settler::lint(&apart(&turn.sh))),
         Job::new("tsc and Biome, on the wallet", Computing, (1, 20), |turn| wallet::lint(&turn.sh)),
@@ -39,9 +43,9 @@ fn slither(sh: &Shell) -> Result<()> {
     run_quietly(sh, cmd!(sh, "{SLITHER_PYTHON} tests/analyse_contracts.py"))
 }
 
-fn clippy(sh: &Shell, args: &[&str]) -> Result<()> {
+fn clippy(sh: &Shell, args: &[&str], denied: &str) -> Result<()> {
     let sh = &apart(sh);
-    run_quietly(sh, cmd!(sh, "cargo clippy --quiet --release --locked --keep-going {args...} -- --deny warnings"))
+    run_quietly(sh, cmd!(sh, "cargo clippy --quiet --release --locked --keep-going {args...} -- --deny {denied}"))
 }
 
 /// Cargo locks the folder that it builds in, so the lints have one of their own.

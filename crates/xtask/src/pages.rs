@@ -15,7 +15,7 @@ pub fn check(root: &Path) -> Result<()> {
         let mut words = 0;
         for page in files(&root.join(place), &["md"])? {
             let text = std::fs::read_to_string(&page)?;
-            words += text.split_whitespace().count();
+            words += without_known_issues(&text).split_whitespace().count();
             if let Some(number) = unfenced_command(&text).filter(|_| !page.starts_with(root.join("docs/protocol"))) {
                 bail!(
                     "{}:{number}: put this command in a ```sh block, and run the end-to-end tests `pages`. If it \
@@ -31,6 +31,11 @@ pub fn check(root: &Path) -> Result<()> {
         );
     }
     Ok(())
+}
+
+/// The README lists every open bug, and no budget may keep one off that list.
+fn without_known_issues(page: &str) -> String {
+    page.split("\n## ").filter(|section| !section.starts_with("Known issues\n")).collect::<Vec<_>>().join("\n## ")
 }
 
 /// The number of the first line that has a command in an indented block.
@@ -57,6 +62,9 @@ mod tests {
         write("README.md", "```sh\n    tutti up\n```")?;
         write("CHANGELOG.md", "")?;
         write("docs/a.md", &"word\n".repeat(52_000))?;
+        check(root.path())?;
+
+        write("README.md", &format!("# Name\n## Known issues\n{}\n## More", "word ".repeat(800)))?;
         check(root.path())?;
 
         write("docs/more/b.md", "word")?;

@@ -102,6 +102,7 @@ const FAULT_RUNS: &[(&str, (usize, u32), &str)] = &[
     ),
     ("lost disks, with a folder", (4, 170), "disks.py --shapes lone folder --jobs 4"),
     ("lost disks, with members", (3, 170), "disks.py --shapes members --jobs 2"),
+    ("failing file calls", (5, 300), "file_faults.py --jobs 6"),
 ];
 
 /// Where timed steps keep their files, if that has this much room for each core. On a disk they would wait for the

@@ -15,7 +15,6 @@ from rig import (
     Cluster,
     Process,
     attempt,
-    case,
     circom,
     copy_payments,
     fixed,
@@ -298,7 +297,7 @@ def a_rewind_that_asks_a_twin_queue_undoes_no_proven_batch(control):
     return rewind_with_no_queue(control, "")
 
 
-@case
+@fixed
 def a_rewind_undoes_no_batch_that_a_removed_queue_has_proven(control):
     """The queue that is asked has the same chain id, and no proof."""
     return rewind_with_no_queue(control, "", is_removed=True)

@@ -31,7 +31,7 @@ pub fn issue(dir: &Path, names: &[String]) -> Result<usize, Error> {
     let mut written = 0;
     for name in names {
         let file = file_of(dir, name);
-        if !read_if_sound(&file, Certificate::parse_all)?.is_some_and(|there| there[0].expires == signer.expires) {
+        if read_if_sound(&file, Certificate::parse_all)?.is_none_or(|there| there[0].expires != signer.expires) {
             signer.certify_worker(name)?.save_as(&file)?;
             written += 1;
         }

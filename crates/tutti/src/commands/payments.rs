@@ -263,7 +263,7 @@ impl Rewind {
 /// other queues' proofs.
 async fn ensure_queue_is_for(state: &StateFile, client: &Client) -> Result<()> {
     let (kind, curve, domain, log) = state.describe()?;
-    let Status { circuit, queues, .. } = client.status().await?;
+    let Status { circuit, queues, removed_queues, .. } = client.status().await?;
     // The keys of `rollup` suit every domain.
     let chain_id = (kind == KIND).then_some(domain as u64);
     ensure!(
@@ -274,7 +274,7 @@ async fn ensure_queue_is_for(state: &StateFile, client: &Client) -> Result<()> {
          So the state was not changed. Check --queue and --url, or give --back",
         chain_id.map_or(format!("in the circuit `{kind}`"), |id| format!("with the chain id {id}"))
     );
-    for name in queues.into_iter().map(|queue| queue.name) {
+    for name in queues.into_iter().map(|queue| queue.name).chain(removed_queues) {
         let proof = client.clone().for_queue(&name).last_proof().await?;
         if let Some(end) = proof.and_then(|proof| end_of(&proof).ok()) {
             ensure!(
