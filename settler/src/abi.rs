@@ -10,6 +10,7 @@ alloy_sol_types::sol! {
     #[derive(Debug)]
     interface Base {
         function operator() returns (address);
+        function governor() returns (address);
         function verifier() returns (address);
         function isAllowed(address verifier) returns (bool);
         function lastBatchId() returns (uint64);

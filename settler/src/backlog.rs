@@ -221,6 +221,10 @@ impl Backlog {
         Some(Route { is_current: self.is_current, ..route })
     }
 
+    pub fn end_of(&self, batch_id: u64) -> Option<Checkpoint> {
+        self.proofs.get(&batch_id).map(|(proof, _)| proof.end)
+    }
+
     pub fn last_proven(&self) -> u64 {
         self.proofs.last_key_value().map_or(self.after, |(&id, _)| id)
     }

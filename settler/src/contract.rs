@@ -143,11 +143,19 @@ impl Contract {
         Ok((number, self.get(Rollup::queueCall { number }, block).await?.time))
     }
 
-    /// `None` if the node knows of no contract in that block, which may be from before the contract.
-    pub async fn last_batch_at(&self, block_number: u64) -> Result<Option<u64>> {
-        let call = self.node.call(request(self.address, Base::lastBatchIdCall {}.abi_encode())).number(block_number);
-        let answer = timeout(SIDE_READ_TIME_MAX, call).await.context("the Ethereum node does not answer")?;
-        Ok(Base::lastBatchIdCall::abi_decode_returns(&answer.map_err(node_error)?).ok())
+    /// The last batch and the state in an earlier block. `None` if the node knows of no contract there.
+    pub async fn settled_at(&self, block_number: u64) -> Result<Option<(u64, Checkpoint)>> {
+        let read = async |input: Vec<u8>| {
+            let answer = self.node.call(request(self.address, input)).number(block_number).await.map_err(node_error)?;
+            anyhow::Ok((answer.len() == U256::BYTES).then(|| U256::from_be_slice(&answer)))
+        };
+        let reads = async {
+            let Some(id) = read(Base::lastBatchIdCall {}.abi_encode()).await? else { return Ok(None) };
+            let root = read(Base::rootCall {}.abi_encode()).await?;
+            let state = root.zip(read(Base::paymentsHashCall {}.abi_encode()).await?);
+            Ok(state.map(|(root, hash)| (id.saturating_to(), Checkpoint { root, paymentsHash: hash })))
+        };
+        timeout(SIDE_READ_TIME_MAX, reads).await.context("the Ethereum node does not answer")?
     }
 
     /// Whether the contract is seen to have these requests, from the number `first` on.

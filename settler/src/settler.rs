@@ -1,5 +1,6 @@
 //! One turn: read the chain, read the queue, withdraw what has left the route between them, and offer the next steps.
 
+use std::cmp::Ordering;
 use std::rc::Rc;
 
 use alloy_primitives::B256;
@@ -115,9 +116,15 @@ impl Settler {
         if read_at == now.block_hash {
             return Ok(());
         }
-        let answer = self.contract.last_batch_at(now.block_number.saturating_sub(self.confirmations - 1)).await;
-        let known = answer.as_ref().ok().copied().flatten();
-        let confirmed = known.unwrap_or(was_confirmed).min(now.last_batch);
+        let answer = self.contract.settled_at(now.block_number.saturating_sub(self.confirmations - 1)).await;
+        // A governor may have set the last id back, so an id alone does not say which batch the deep block has.
+        let is_ours = |&(id, state): &(u64, _)| match id.cmp(&now.last_batch) {
+            Ordering::Less => self.backlog.end_of(id).is_none_or(|end| end == state),
+            Ordering::Equal => state == now.state,
+            Ordering::Greater => false,
+        };
+        let known = answer.as_ref().ok().copied().flatten().filter(is_ours).map(|(id, _)| id);
+        let confirmed = known.or(Some(was_confirmed).filter(|&id| id <= now.last_batch)).unwrap_or(0);
         if confirmed > was_confirmed {
             info!(batch = confirmed, "confirmed");
         }
@@ -196,7 +203,8 @@ async fn plan(
             }
             bail!(
                 "cannot settle batch {batch_id}: found no allowed verifier for the key {key}. Deploy one, and have the governor \
-                 allow it. If one is allowed already, name it with --verifier"
+                 allow it. If one is allowed already, name it with --verifier. A rollup's contract takes it only 30 days later: \
+                 until then, switch back to the old keys, and have the sequencer prove the unsettled blocks again"
             );
         };
         if verifier.address != in_use {

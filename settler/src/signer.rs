@@ -2,6 +2,7 @@
 //!
 //! No error quotes a file's contents, or even its name, which a slip can make the key itself.
 
+use std::cell::RefCell;
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
@@ -21,10 +22,11 @@ use crate::rpc;
 
 pub enum Signer {
     Key(PrivateKeySigner),
-    /// The token is read for each request, so that it can be replaced.
+    /// A regular file is read again for each request, so that its token can be replaced. A pipe can be read only once.
     Remote {
         url: String,
         token_file: Option<PathBuf>,
+        client: RefCell<RpcClient>,
     },
 }
 
@@ -39,8 +41,8 @@ enum Signed {
 impl Signer {
     pub fn new(options: &Options, operator: Address) -> Result<Signer> {
         if let Some(url) = &options.signer_url {
-            connect(url, options.signer_token_file.as_deref())?;
-            return Ok(Signer::Remote { url: url.clone(), token_file: options.signer_token_file.clone() });
+            let client = connect(url, options.signer_token_file.as_deref())?.into();
+            return Ok(Signer::Remote { url: url.clone(), token_file: options.signer_token_file.clone(), client });
         }
         let path = options.key_file.as_ref().expect("clap demands one of the two");
         let key = read_key(path).context("cannot use --key-file")?;
@@ -58,8 +60,11 @@ impl Signer {
         let hash = transaction.signature_hash();
         let signature = match self {
             Signer::Key(key) => key.sign_hash_sync(&hash)?,
-            Signer::Remote { url, token_file } => {
-                let signer = connect(url, token_file.as_deref())?;
+            Signer::Remote { url, token_file, client } => {
+                if token_file.as_ref().is_some_and(|path| matches!(tutti_files::is_file(path), Ok(true))) {
+                    client.replace(connect(url, token_file.as_deref())?);
+                }
+                let signer = client.borrow().clone();
                 let answer = signer.request("eth_signTransaction", [&request]).await.map_err(rpc::without_url);
                 let (Signed::Bare(raw) | Signed::Described { raw }) =
                     answer.context("the remote signer did not sign")?;

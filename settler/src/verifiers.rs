@@ -19,6 +19,9 @@ const PAGE_BLOCKS_MIN: u64 = 50;
 const SEARCH_BLOCKS_MAX: u64 = 500_000;
 /// So many blocks are searched again, since a reorg may have replaced them.
 const REORG_BLOCKS_MAX: u64 = 128;
+/// How far the governor's first transactions are searched for the contract's deployment, and how many before that for a verifier's.
+const NONCES_MAX: u64 = 10_000;
+const NEIGHBOURS_MAX: u64 = 16;
 
 #[derive(Clone, Copy)]
 pub struct Verifier {
@@ -33,23 +36,46 @@ pub struct Verifiers {
     known: BTreeSet<Address>,
     /// Every verifier in the events before this block is known.
     unsearched_from: u64,
+    has_tried_neighbours: bool,
 }
 
 impl Verifiers {
     pub fn new(contract: Contract, named: &[Address]) -> Verifiers {
-        Verifiers { contract, known: named.iter().copied().collect(), unsearched_from: 0 }
+        Verifiers { contract, known: named.iter().copied().collect(), unsearched_from: 0, has_tried_neighbours: false }
     }
 
     /// Prefers `in_use`, which needs no change.
     pub async fn find(&mut self, key: B256, in_use: Address, at: &Position) -> Result<Option<Verifier>> {
         self.known.insert(in_use);
-        for &address in [&in_use].into_iter().chain(self.known.iter().filter(|&&known| known != in_use)) {
+        if let Some(verifier) = self.check(in_use, key, at).await? {
+            return Ok(Some(verifier));
+        }
+        self.find_the_first(at).await?;
+        for &address in self.known.iter().filter(|&&known| known != in_use) {
             if let Some(verifier) = self.check(address, key, at).await? {
                 return Ok(Some(verifier));
             }
         }
         let found = self.search_events(key, at).await;
         found.context("cannot search the contract's events for a verifier; name it with --verifier")
+    }
+
+    /// A constructor allows its verifier with no event. The governor has deployed the contract, and usually that verifier
+    /// just before, so its address follows from the governor's.
+    async fn find_the_first(&mut self, at: &Position) -> Result<()> {
+        let Contract { address, .. } = self.contract;
+        if !self.has_tried_neighbours
+            && let Some(governor) = self.contract.view(address, Base::governorCall {}, at.block_hash).await?
+        {
+            let nonce = (0..NONCES_MAX).find(|&nonce| governor.create(nonce) == address).unwrap_or(0);
+            for verifier in (nonce.saturating_sub(NEIGHBOURS_MAX)..nonce).map(|nonce| governor.create(nonce)) {
+                if self.contract.get(Base::isAllowedCall { verifier }, at.block_hash).await? {
+                    self.known.insert(verifier);
+                }
+            }
+            self.has_tried_neighbours = true;
+        }
+        Ok(())
     }
 
     async fn search_events(&mut self, key: B256, at: &Position) -> Result<Option<Verifier>> {

@@ -18,6 +18,7 @@ use crate::support::*;
 
 sol! {
     function signUp(uint256 key);
+    function setOperator(address operator, uint64 lastBatchId);
     function root() returns (uint256);
     function accounts(uint32 index) returns (address owner, uint64 owed, bool escaped);
     function queue(uint64 number) returns (uint128 record, uint64 time, bool refunded);
@@ -104,6 +105,22 @@ pub async fn the_longest_list_stays_within_the_nodes_cap_on_fees(rollup: &Rollup
     let settler = stage.settler("--fee-max 400 --blob-fee-max 400");
     settler.says("sent: settle batch 1").await;
     stage.chain.mine_until(1).await;
+}
+
+/// The block that is deep enough has the id that a thief had settled.
+pub async fn nothing_is_confirmed_early_after_the_last_id_is_set_back(rollup: &Rollup) {
+    let stage = with_a_sign_up(rollup).await;
+    for id in [1000, 1000, 1000, 0] {
+        let call = setOperatorCall { operator: operator().address(), lastBatchId: id };
+        stage.chain.as_governor(Some(stage.chain.settlement), call.abi_encode()).await;
+    }
+    publish(&stage, &[sign_up()]).await;
+    let settler = stage.settler("--confirmations 3");
+    stage.chain.mine_until(1).await;
+    reports(&settler, &[("included_batch", 1), ("confirmed_batch", 0)]).await;
+    stage.chain.mine().await;
+    stage.chain.mine().await;
+    reports(&settler, &[("confirmed_batch", 1)]).await;
 }
 
 pub async fn an_abandoned_batch_is_withdrawn_after_a_restart(rollup: &Rollup) {

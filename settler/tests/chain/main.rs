@@ -48,6 +48,9 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, readings::a_node_with_no_old_states);
         start(scope, rollup, readings::a_lost_id_behind_a_waiting_batch);
         start(scope, rollup, readings::a_peer_keeps_a_transaction_that_the_node_has_dropped);
+        start(scope, rollup, bridge::nothing_is_confirmed_early_after_the_last_id_is_set_back);
+        start(scope, rollup, stalls::a_signers_token_from_a_pipe);
+        start(scope, rollup, stalls::back_to_the_first_keys_after_a_restart);
         for node in NODES {
             start(scope, rollup, async move |rollup| abandoned::is_withdrawn(rollup, node).await);
         }

@@ -250,3 +250,25 @@ pub async fn a_lost_batch_that_returns(rollup: &Rollup) {
     stage.chain.mine_until(3).await;
     assert_eq!(stage.chain.settled().await, [1, 2, 3]);
 }
+
+pub async fn a_signers_token_from_a_pipe(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    let (pipe, url) = (stage.folder.path().join("signer.token"), &stage.gateway.url);
+    succeeds(Command::new("mkfifo").arg(&pipe)).await;
+    let _settler = stage.settler(&format!("--signer-url {url} --signer-token-file {}", pipe.display()));
+    succeeds(Command::new("sh").arg("-c").arg(format!("echo {} > $0", crate::gateway::SECRET)).arg(&pipe)).await;
+    stage.chain.mine_until(stage.publish([0, 1], 0)).await;
+}
+
+/// No event names the verifier that the contract began with.
+pub async fn back_to_the_first_keys_after_a_restart(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.chain.allow(stage.chain.deploy(&rollup.stand_in, &word(7)[..]).await).await;
+    stage.publish([0, 1], 0);
+    stage.queue().outcomes[0]["key"] = json!(word(7));
+    let mut settler = stage.settler("");
+    stage.chain.mine_until(1).await;
+    settler.child.kill().await.unwrap();
+    let _settler = stage.settler("");
+    stage.chain.mine_until(stage.publish([1, 2], 0)).await;
+}
