@@ -1,6 +1,7 @@
 //! How to reach this rollup's queue.
 
 use std::path::{PathBuf, absolute};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -24,6 +25,10 @@ pub struct Cluster {
     #[arg(skip)]
     #[serde(default)]
     ledger: Option<String>,
+    /// Made once, since a file may be a pipe.
+    #[arg(skip)]
+    #[serde(skip)]
+    client: Arc<OnceLock<Client>>,
 }
 
 impl Cluster {
@@ -53,10 +58,14 @@ impl Cluster {
     }
 
     pub fn client(&self) -> Result<Client> {
+        if let Some(client) = self.client.get() {
+            return Ok(client.clone());
+        }
         let urls = self.url.iter().map(|url| url.parse()).collect::<Result<_, _>>().context("--url is malformed")?;
         let token = tutti_files::text::read(&self.token_file).context("cannot read --token-file")?;
         let ca_pem = self.ca.as_ref().map(std::fs::read).transpose().context("cannot read --ca")?;
         let ca_pem = ca_pem.as_deref().map(tutti_files::text::decode);
-        Ok(Client::new(urls, &token, ca_pem.as_deref().map(str::as_bytes))?.for_queue(&self.queue))
+        let client = Client::new(urls, &token, ca_pem.as_deref().map(str::as_bytes))?.for_queue(&self.queue);
+        Ok(self.client.get_or_init(|| client).clone())
     }
 }

@@ -22,6 +22,7 @@ use tutti_client::api::spell_state;
 use tutti_client::{Batch, Client, Error, Rewind, Status};
 use tutti_payments::{CheckpointWords, Packable, Packing, State, UndoLog};
 
+use crate::block_file;
 use crate::cluster::Cluster;
 use crate::filling::{Filling, Saved, Seals};
 use crate::folder::{Folder, exists, read_checked, read_json, write_checked, write_json};
@@ -139,6 +140,33 @@ impl<R: Packable> Sequencer<R> {
         Sequencer { seals: Some(seals), ..self }
     }
 
+    /// A block may be deleted once its settlement is final, and that can happen while the sequencer is down. Such a block
+    /// cannot be packed again, but the cluster has its proof, and the undo log has its end.
+    pub async fn keep_receipts_of_deleted_blocks(&mut self, cluster: &Cluster, keys: &PinnedKeys) -> Result<()> {
+        loop {
+            let (block, start) = (self.progress.proven + 1, self.progress.checkpoint);
+            let batch_id = match self.progress.next {
+                Next::Follows => self.progress.last_batch_id + 1,
+                Next::Rewinds { batch_id, .. } => batch_id,
+                Next::Undecided { .. } => return Ok(()),
+            };
+            if exists(self.folder.block(block))?
+                || exists(self.folder.open_block(block))?
+                || !self.folder.sealed().has(cluster, batch_id)?
+            {
+                return Ok(());
+            }
+            let missing = || format!("block {block} was sent, and its file is missing; restore that from a copy");
+            let batch = cluster.client()?.batch(batch_id).await.with_context(missing)?;
+            let Receipt { end, point, .. } = Receipt::of(&batch).with_context(missing)?;
+            ensure!(UndoLog::of_rules::<R>(&self.folder.state()).leads(start, end)?, missing());
+            self.in_flight.push_back(InFlight { batch_id, end, point });
+            self.keep_receipt(&batch, keys)?;
+            self.folder.sealed().remove(cluster, |id| id <= batch_id)?;
+            self.state = Some(self.folder.state_at(end)?);
+        }
+    }
+
     /// Gets every block up to `last_block` proven. After an error, or a kill, open the folder and run again.
     pub async fn run(mut self, cluster: &Cluster, keys: &PinnedKeys, packing: Packing, last_block: u64) -> Result<()> {
         let (client, queue) = (&cluster.client()?, &cluster.queue);
@@ -178,7 +206,13 @@ impl<R: Packable> Sequencer<R> {
                         }
                         Some(&Error::ChainEndsElsewhere { last_proof }) => {
                             self.save_next(resumed)?;
-                            bail!(self.how_to_take_over(client, queue, last_proof).await?);
+                            let chain_end = Receipt::of(&client.batch(last_proof).await?)?.end;
+                            if !self.has_blocks_up_to(chain_end)? {
+                                let advice = self.advice(queue, &chain_end);
+                                bail!("the queue's last proof, that of batch {last_proof}, is not this rollup's last. {advice}");
+                            }
+                            self.save_next(Next::Undecided { chain_end, abandoned_id: None })?;
+                            "the queue has later proofs of this folder's blocks, as it does for an old copy".into()
                         }
                         // The one other conflict: a restore has lost the chain's end.
                         Some(Error::Rejected { status: 409, .. }) if self.in_flight.is_empty() => {
@@ -304,9 +338,18 @@ impl<R: Packable> Sequencer<R> {
         client.at_least(self.in_flight.back().map_or(self.progress.last_batch_id, |last| last.batch_id))
     }
 
-    async fn how_to_take_over(&self, client: &Client, queue: &str, last_proof: u64) -> Result<String> {
-        let advice = self.advice(queue, &Receipt::of(&client.batch(last_proof).await?)?.end);
-        Ok(format!("the queue's last proof, that of batch {last_proof}, is not this rollup's last. {advice}"))
+    /// Whether one of the blocks that have no receipt ends there. To prove those again undoes nothing.
+    fn has_blocks_up_to(&self, end: CheckpointWords) -> Result<bool> {
+        let (mut state, mut block) = (self.folder.state_at::<R>(self.progress.checkpoint)?, self.progress.proven + 1);
+        while exists(self.folder.block(block))?
+            && state.apply(&block_file::read::<R>(&self.folder.block(block))?.operations).is_ok()
+        {
+            if state.checkpoint_words() == end {
+                return Ok(true);
+            }
+            block += 1;
+        }
+        Ok(false)
     }
 
     fn advice(&self, queue: &str, chain_end: &CheckpointWords) -> String {

@@ -123,7 +123,12 @@ fn main() -> ExitCode {
         reorgs::a_run_against_another_cluster_cancels_none_of_its_batches();
         Ok(())
     });
+    let old_copy = Trial::test("an_old_copy_catches_up_past_a_failed_batch", || {
+        an_old_copy_catches_up_past_a_failed_batch();
+        Ok(())
+    });
     let trials = vec![
+        old_copy,
         elsewhere,
         unkept,
         saved_late,
@@ -165,6 +170,25 @@ fn a_cluster_that_has_an_archive_loses_its_disks_unnoticed() {
     let rollup = Rollup::start_in(rollup.dir, "");
     succeeds(rollup.run_until(3, KEY));
     assert_eq!(rollup.proven_ids(), [1, 2, 3]);
+}
+
+/// The copy is from before block 2, whose first batch was cancelled. It has all the later blocks.
+fn an_old_copy_catches_up_past_a_failed_batch() {
+    let rollup = Rollup::start("--coordinator-flag=--workers-needed=0");
+    let [folder, copy] = ["rollup", "copy"].map(|name| rollup.dir.path().join(name));
+    succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
+    succeeds(rollup.run_until(1, KEY));
+    assert!(Command::new("cp").arg("-a").args([&folder, &copy]).status().unwrap().success());
+    rollup.cancel_unseen(2);
+    rollup.signal_workers(Signal::CONT);
+    succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
+    succeeds(rollup.run_until(3, KEY));
+
+    fs::remove_dir_all(&folder).unwrap();
+    fs::rename(copy, folder).unwrap();
+    succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
+    succeeds(rollup.run_until(4, KEY));
+    assert_eq!(rollup.proven_ids().len(), 4);
 }
 
 /// That sequencer sent its blocks with `POST`, and its progress named no id for the next.

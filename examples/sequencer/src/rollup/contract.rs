@@ -52,9 +52,11 @@ pub struct Request {
 }
 
 impl Contract {
-    pub async fn connect(url: &str, address: Address) -> Result<Self> {
+    /// It asks the node for the chain's id only if that is not known.
+    pub async fn connect(url: &str, address: Address, chain_id: Option<u64>) -> Result<Self> {
         let node = Node(rpc::connect(url, None).context("cannot use --rpc")?);
-        Ok(Contract { chain_id: wait_for(|| node.chain_id()).await, node, address })
+        let chain_id = if let Some(known) = chain_id { known } else { wait_for(|| node.chain_id()).await };
+        Ok(Contract { node, chain_id, address })
     }
 
     pub fn domain(&self) -> u128 {

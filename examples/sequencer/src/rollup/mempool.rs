@@ -141,7 +141,7 @@ pub struct Mempool {
     due: Instant,
     /// The contract's next requests, in order.
     pub waiting: VecDeque<Request>,
-    /// How many requests the contract has had, final or not.
+    /// How many requests the contract has had, final or not. Until that is known, it may be any number.
     pub tail: u64,
     returned: Returned,
     /// The last block that the contract has.
@@ -190,7 +190,7 @@ impl Mempool {
             synced: 0,
             due: Instant::now() + policy.cadence,
             waiting: VecDeque::new(),
-            tail: 0,
+            tail: u64::MAX,
             settled: 0,
             is_stopped: false,
         };

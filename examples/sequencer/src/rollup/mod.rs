@@ -31,7 +31,9 @@ use tokio::sync::{Mutex, mpsc};
 use tokio_util::task::AbortOnDropHandle;
 use tracing::info;
 use tutti_client::api::spell_state;
-use tutti_payments::{Blobs, CheckpointWords, FEE_BITS, Overlay, Packing, RollupRules, Rules, State};
+use tutti_payments::{
+    BRIDGE_RECORDS_MAX, Blobs, CheckpointWords, FEE_BITS, Overlay, Packing, RollupRules, Rules, State,
+};
 
 use self::contract::Contract;
 use self::mempool::{Mempool, Policy};
@@ -97,12 +99,14 @@ pub async fn run(
     last_block: u64,
 ) -> Result<()> {
     Blobs::prepare();
-    let packing = packing(&cluster, asked).await?;
-    let contract = Contract::connect(&options.rpc, options.contract).await?;
+    let is_new = !exists(folder.progress())? && !exists(folder.state())?;
+    let packing = packing(&cluster, asked, is_new).await?;
+    let contract = Contract::connect(&options.rpc, options.contract, Seen::read(&folder)?.chain_id).await?;
     let genesis = if exists(folder.progress())? { None } else { Some(genesis(&folder, &contract).await?) };
     let mut sequencer = Sequencer::open(folder.clone(), |_| genesis.context("progress.json is missing"))?;
     let is_ours = sequencer.proven().1.domain() == contract.domain();
     ensure!(is_ours, "this folder is another contract's; check --rpc and --contract");
+    sequencer.keep_receipts_of_deleted_blocks(&cluster, keys).await?;
 
     let Options { cadence, unsettled_max, least_payment_fee, least_withdrawal_fee, rate, .. } = options;
     let policy =
@@ -138,10 +142,17 @@ pub async fn run(
     }
 }
 
-async fn packing(cluster: &Cluster, asked: Packing) -> Result<Packing> {
-    let circuit = cluster.client()?.status().await?.circuit.context("the cluster has not opened this queue's keys")?;
+/// Only a rollup that is new is refused for its keys. One that has begun would freeze if its sequencer did not start.
+async fn packing(cluster: &Cluster, asked: Packing, is_new: bool) -> Result<Packing> {
+    let status = cluster.client()?.status().await?;
+    let circuit = status.circuit.context("the cluster has not opened this queue's keys")?;
     ensure!(circuit.kind == RollupRules::KIND, "the queue's circuit is `{}`; check --url and --queue", circuit.kind);
     let Packing { per_slice, capacity, cut, .. } = Packing::of_params(&circuit.params)?;
+    ensure!(
+        !is_new || status.insecure_keys || capacity.is_none_or(|slots| slots >= BRIDGE_RECORDS_MAX),
+        "these keys have fewer than {BRIDGE_RECORDS_MAX} slots, so strangers could make more requests than batches can serve, \
+         and freeze the rollup. Make larger keys, or for a trial, use `setup --insecure-test-keys`"
+    );
     let capacity = asked.capacity.into_iter().chain(capacity).min();
     ensure!(capacity != Some(0), "--capacity must be at least 1");
     Ok(Packing { per_slice: asked.per_slice.or(per_slice), capacity, blobs: true, cut: asked.cut.or(cut), ..asked })

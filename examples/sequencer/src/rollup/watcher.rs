@@ -4,7 +4,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use anyhow::{Context, Error, Result, bail};
+use anyhow::{Context, Error, Result, anyhow, bail};
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use tracing::{info, warn};
@@ -37,6 +37,7 @@ pub struct Watcher {
 /// What the sequencer knows of the chain. It is kept in the folder, so that a node which lags is known after a restart too.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Seen {
+    pub chain_id: Option<u64>,
     /// A block number that the chain has reached.
     reached: u64,
     /// The last of this folder's blocks that the contract had then.
@@ -82,11 +83,17 @@ impl Watcher {
     }
 
     /// Returns once the contract is known to be at one of this folder's blocks. Until then nothing is promised to a user.
+    /// If the node does not say, an earlier run's knowledge will do, as it would if that run had gone on.
     pub async fn start(&mut self) -> Result<()> {
+        let was_known = {
+            let mut mempool = self.mempool.lock().await;
+            mempool.settled = self.seen.settled_block;
+            self.seen.chain_id.is_some() && mempool.settled < mempool.open_block().0
+        };
         loop {
             match self.look().await? {
                 Some(error) if error.is::<Alarm>() => {}
-                _ if self.position.is_some() => return Ok(()),
+                _ if was_known || self.position.is_some() => return Ok(()),
                 _ => tokio::time::sleep(self.pause).await,
             }
         }
@@ -109,7 +116,6 @@ impl Watcher {
         let last = std::mem::replace(&mut self.trouble, error.as_ref().map(|error| format!("{error:#}")));
         let error = match error.map(Error::downcast::<Alarm>) {
             Some(Ok(Alarm(error))) if last == self.trouble => return Err(error),
-            // No request may enter a block meanwhile.
             Some(Ok(alarm)) => return Ok(Some(alarm.into())),
             Some(Err(error)) => Some(error),
             None => None,
@@ -127,6 +133,10 @@ impl Watcher {
     }
 
     async fn read(&mut self) -> Result<()> {
+        let chain_id = self.contract.chain_id;
+        if self.position.is_none() && self.contract.node.chain_id().await? != chain_id {
+            bail!(Alarm(anyhow!("this folder is for chain {chain_id}, and the node is not; check --rpc")));
+        }
         // When finality stalls, a node may know of no finalized block. Requests then wait for a day.
         let finalized = self.contract.node.block("finalized").await;
         let reached = finalized.as_ref().map_or(0, |block| block.number.to()).max(self.seen.reached);
@@ -137,7 +147,10 @@ impl Watcher {
         };
         let settled_block = self.settled_block(&position).await.map_err(Alarm)?;
         let is_new = settled_block != self.seen.settled_block || self.position.is_none();
-        self.remember(Seen { reached: head.number.to(), settled_block, ..self.seen }, is_new)?;
+        self.remember(
+            Seen { chain_id: Some(chain_id), reached: head.number.to(), settled_block, ..self.seen },
+            is_new,
+        )?;
         {
             let mut mempool = self.mempool.lock().await;
             (mempool.tail, mempool.settled) = (position.unsettled.end, settled_block);

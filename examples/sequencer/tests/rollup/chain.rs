@@ -164,14 +164,22 @@ pub fn a_reorg_costs_nothing_before_finality_and_only_the_changed_request_after(
     drop(process);
     let before_the_deposit = snapshot();
     deposit(50_000);
-    let api;
+    let mut api;
     Serving { process, api } = run();
     eventually("three batches are saved", || rollup.status()["last_accepted"] == 3);
     assert_eq!(api.get("status")["requests"], 3);
+    let in_flight = ["progress.json", "sealed.json"].map(|name| (name, fs::read(folder.join(name)).unwrap()));
     chain.reorg(before_the_deposit);
     rollup.signal_workers(Signal::CONT);
     (1..=3).for_each(|block| chain.settle(&folder, block).unwrap());
     eventually("the sequencer has seen that", || api.get("status")["settled_block"] == 3);
+
+    // As if the sequencer had died before those proofs, and the operator had deleted the settled blocks.
+    drop(process);
+    in_flight.iter().for_each(|(name, bytes)| fs::write(folder.join(name), bytes).unwrap());
+    (1..=3).for_each(|block| fs::remove_file(folder.join(format!("blocks/{block}.json"))).unwrap());
+    Serving { process, api } = run();
+    assert_eq!(api.get("status")["settled_block"], 3);
 
     // Now a deposit that is final, and that a proven block has, is replaced by a smaller one.
     let before_the_deposit = snapshot();

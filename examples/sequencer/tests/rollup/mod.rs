@@ -47,6 +47,7 @@ pub fn trials() -> impl Iterator<Item = Trial> {
         nodes::a_start_goes_on_through_a_node_that_limits_it,
         nodes::an_index_that_has_changed_hands_is_never_paid,
         nodes::blocks_that_are_settled_outlast_a_rewind,
+        routes::a_new_rollup_needs_keys_that_can_keep_up_with_requests,
         routes::a_bad_operation_is_refused_by_itself_with_its_reason,
         routes::requests_wait_for_finality_or_a_day_and_for_nothing_else,
         routes::sizes_rates_and_the_backlog_have_limits,

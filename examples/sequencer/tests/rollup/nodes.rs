@@ -27,12 +27,14 @@ pub fn a_node_that_is_behind_or_on_an_orphan_only_delays_it() {
     drop(process);
     let (_process, says) = sandbox.start_logged("");
     says("the Ethereum node is behind");
-    {
-        let mut world = sandbox.world();
-        (world.height, world.finalized, world.requests) = (10, 2, requests);
-    }
     let api = Api { url: says("Listening on "), ..api };
     assert_eq!(api.takes(&payment(1, 0, 1, 1)), 2);
+    {
+        let mut world = sandbox.world();
+        (world.height, world.finalized) = (10, 3);
+        world.requests = [requests, vec![request(Kind::Deposit, 1, 1)]].concat();
+    }
+    eventually("the next deposit is served", || api.get("status")["requests"] == 3);
 }
 
 /// A folder of the first release does not say which requests were compared already.
@@ -44,19 +46,21 @@ pub fn a_start_goes_on_through_a_node_that_limits_it() {
     drop(sandbox.serve(""));
     assert_eq!(sandbox.world().request_reads, reads);
 
-    std::fs::remove_file(sandbox.path("chain.json")).unwrap();
     sandbox.world().is_node_down = true;
+    assert_eq!(sandbox.serve("").api.takes(&payment(2, 0, 1, 0)), 2);
+
+    std::fs::remove_file(sandbox.path("chain.json")).unwrap();
     let (_process, says) = sandbox.start_logged("");
     says("HTTP status 502");
     sandbox.world().is_node_down = false;
     let api = Api { url: says("Listening on "), http: stand_ins::http() };
-    assert_eq!(api.takes(&payment(1, 0, 1, 0)), 2);
+    assert_eq!(api.takes(&payment(1, 0, 1, 0)), 3);
     {
         let mut world = sandbox.world();
-        world.requests.push(request(Kind::Deposit, 2, 1));
+        world.requests.push(request(Kind::Deposit, 3, 1));
         (world.finalized, world.refuses_every) = (41, Some(7));
     }
-    eventually("the deposit is served", || api.balance(2) == BALANCE + 1);
+    eventually("the deposit is served", || api.balance(3) == BALANCE + 1);
 }
 
 /// A stranger gets account 2, with another key, or with a copy of the whole sign-up.

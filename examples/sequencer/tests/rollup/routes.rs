@@ -161,3 +161,13 @@ pub fn sizes_rates_and_the_backlog_have_limits() {
     let _ = std::io::Write::write_all(&mut last, b"GET /status HTTP/1.1\r\nhost: a\r\n\r\n");
     assert_eq!(last.read(&mut [0]).unwrap_or(0), 0);
 }
+
+pub fn a_new_rollup_needs_keys_that_can_keep_up_with_requests() {
+    let sandbox = Sandbox::new(BRIDGE_RECORDS_MAX - 1, 1);
+    sandbox.world().has_real_keys = true;
+    crate::fails_saying(sandbox.run(""), "fewer than 512 slots");
+    sandbox.world().params["capacity"] = BRIDGE_RECORDS_MAX.into();
+    drop(sandbox.serve(""));
+    sandbox.world().params["capacity"] = 4.into();
+    sandbox.serve("").api.takes(&payment(1, 0, 1, 0));
+}

@@ -21,6 +21,7 @@ pub const CONTRACT: Address = Address::repeat_byte(0xab);
 pub struct World {
     /// The parameters of the cluster's circuit.
     pub params: Value,
+    pub has_real_keys: bool,
     /// By id, each with the time at which its body first ended.
     pub batches: BTreeMap<u64, (Bytes, Instant)>,
     /// Whether any id was sent with two bodies.
@@ -85,7 +86,7 @@ async fn status(State(world): State<Shared>) -> String {
         "name": "", "leader": "", "epoch": 1, "queue": "default", "admitting": true, "ready": true,
         "workers": { "alive": 0, "needed": 0, "expected": 0, "quarantined": 0 }, "keys_missing": 0, "backlog": 0,
         "last_accepted": world.batches.len(), "last_published": 0, "last_pruned": 0, "deadline_ms": 0, "deadlines_missed": 0,
-        "problems": [], "insecure_keys": true, "queues": [], "coordinators": [], "ledger": [],
+        "problems": [], "insecure_keys": !world.has_real_keys, "queues": [], "coordinators": [], "ledger": [],
         "circuit": { "kind": "rollup", "curve": "bls12-381", "params": world.params, "shape": shape },
     });
     status.to_string()
