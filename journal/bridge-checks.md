@@ -66,7 +66,7 @@ In the runs with faults, four users recorded every answer. The record was then c
 
 - **The governor can freeze the contract** by barring its only verifier, and the operator by stopping. Neither takes ether by that.
 - **Strangers can make the operator spend.** In the flood of payments, 87,600 gwei of fees cost it 24 million gas. [The manual](../docs/building/rollup-contract.md#functions) says so now.
-- After a reorg past finality, the sequencer knows a recipient by its key, which a stranger can copy.
+- After a reorg past finality, the contract takes a block whose sign-up [a stranger has copied](bugs/a-reorg-made-the-sequencer-pay-a-stranger.md).
 - `fetch` needs a node that has all of the contract's events, even with `--after`.
 - `tutti-wallet --dir /proc/x` never returns, since Node's recursive `mkdir` does not.
 

@@ -39,5 +39,5 @@ So the doubt covers only the nonces that could have been in flight when the sett
 
 ## What is left
 
-A block may take the old transaction before the withdrawal reaches its builder. A restarted settler cannot know of a transaction that its own node has dropped and another still has.
+A block may take the old transaction before the withdrawal reaches its builder. A restarted settler cannot know of a transaction that its own node has dropped and another still has, so it [withdraws that nonce at the caps](bugs/settler-did-not-outbid-a-dropped-transaction.md).
 The settler learns of a rewind from the new batch's proof, since a rewind that fails leaves the chain where it was. `--hold-after` covers the time until then.
