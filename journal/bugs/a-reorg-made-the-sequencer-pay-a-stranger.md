@@ -13,4 +13,4 @@ A block's file has the Ethereum account of each sign-up, which is compared with 
 `an_index_that_has_changed_hands_is_never_paid` in `examples/sequencer/tests/rollup/nodes.rs`.
 
 ## Cost
-One more read for each sign-up. The contract still takes a block whose sign-up was copied exactly, so a running settler can settle it before the sequencer notices. Only a signature over the owner would close that, and the circuit is fixed.
+One more read for each sign-up. The contract still takes a block whose sign-up was copied exactly, so a running settler can settle it before the sequencer notices, and so can anyone who has kept its signed transaction. Only a signature over the owner would close that, and the circuit is fixed.

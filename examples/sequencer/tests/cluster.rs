@@ -181,14 +181,15 @@ fn an_old_copy_catches_up_past_a_failed_batch() {
     assert!(Command::new("cp").arg("-a").args([&folder, &copy]).status().unwrap().success());
     rollup.cancel_unseen(2);
     rollup.signal_workers(Signal::CONT);
-    succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
-    succeeds(rollup.run_until(3, KEY));
+    // More than are ever in flight.
+    succeeds(rollup.sequencer("make-up --blocks 4 --payments 2"));
+    succeeds(rollup.run_until(6, KEY));
 
     fs::remove_dir_all(&folder).unwrap();
     fs::rename(copy, folder).unwrap();
-    succeeds(rollup.sequencer("make-up --blocks 2 --payments 2"));
-    succeeds(rollup.run_until(4, KEY));
-    assert_eq!(rollup.proven_ids().len(), 4);
+    succeeds(rollup.sequencer("make-up --blocks 4 --payments 2"));
+    succeeds(rollup.run_until(6, KEY));
+    assert_eq!(rollup.proven_ids().len(), 6);
 }
 
 /// That sequencer sent its blocks with `POST`, and its progress named no id for the next.

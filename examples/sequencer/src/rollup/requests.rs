@@ -57,13 +57,16 @@ pub struct Anchor {
     requests: u64,
 }
 
+/// Requests that are in blocks, in order, each after its number and its block.
+type InBlocks = VecDeque<(u64, u64, Request)>;
+
 pub struct Requests {
     contract: Contract,
     folder: Folder,
     mempool: Shared,
-    /// The requests in blocks that no anchor vouches for, each with its number and its block. The others that were in
-    /// doubt have been found in this block of Ethereum's.
-    doubted: Option<(Header, VecDeque<(u64, u64, Request)>)>,
+    /// The requests in blocks that no anchor vouches for. The others that were in doubt have been found in this block
+    /// of Ethereum's.
+    doubted: Option<(Header, InBlocks)>,
 }
 
 impl Requests {
@@ -154,7 +157,7 @@ impl Requests {
     }
 
     /// The requests from `first` on that are in blocks. Those that wait are forgotten, and will be read again.
-    async fn in_blocks(&self, first: u64) -> Result<VecDeque<(u64, u64, Request)>> {
+    async fn in_blocks(&self, first: u64) -> Result<InBlocks> {
         let (mut end, (mut block, mut operations, mut owners)) = {
             let mut mempool = self.mempool.lock().await;
             mempool.waiting.clear();
