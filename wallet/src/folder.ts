@@ -1,7 +1,7 @@
 // What the wallet keeps for one owner in one rollup. All but a random secret can be found again.
 //
 //     key-N.secret        a random secret, if the signer gave none. It is never replaced, and the contract's x checks it
-//     key-N.json          that key's x, from before its sign-up is sent, and the index at which it was last seen
+//     key-N.json          that key's x, from before its sign-up is sent, and the index and the block in which it was found
 //     account-I.json      the nonce after the last operation that the sequencer took and the user was told of
 //     transaction.json    the last transaction, from before it is sent
 //
@@ -17,7 +17,7 @@ import { bigNumber, hex, parseSealed, sealed } from "./json.js";
 import { type Key, keyOf } from "./keys.js";
 import { masked, Problem } from "./problem.js";
 
-const NOTE = z.strictObject({ x: bigNumber, index: z.uint32().optional() });
+const NOTE = z.strictObject({ x: bigNumber, index: z.uint32().optional(), seen: bigNumber.optional() });
 export type Note = z.infer<typeof NOTE>;
 const COUNT = z.strictObject({ nonce: z.uint32() });
 const SENT = z.strictObject({

@@ -118,8 +118,9 @@ export class Transaction {
     const { raw, hashes } = this.sent;
     if (this.heldIn === blockHash) return;
     this.bidIn ??= number;
-    if (raw && number >= this.bidIn + BLOCKS_PER_BID) {
-      const isRaised = await this.raise(state);
+    if (number >= this.bidIn + BLOCKS_PER_BID) {
+      this.node.remind("No block has taken the transaction yet.");
+      const isRaised = raw && (await this.raise(state));
       this.bidIn = number;
       if (isRaised) return;
     }

@@ -56,6 +56,7 @@ export class Wallet {
       });
     }
     const note = await this.folder.note(keyNumber);
+    rollup.node.demand("latest", note?.seen ?? 0n);
     let found = note && (await rollup.read((state) => this.find(state, [note.x], note.index)));
     if (!found) {
       const xs = (await this.keys()).all.map(({ x }) => x);
@@ -91,9 +92,11 @@ export class Wallet {
 
   /** The account can be found again without this. */
   async remember(note: Note): Promise<void> {
-    await this.folder.saveNote(this.keyNumber, note).catch(({ code }: NodeJS.ErrnoException) => {
-      tell(`Cannot save the account's index in --dir: ${code}.`);
-    });
+    await this.folder
+      .saveNote(this.keyNumber, { ...note, seen: this.rollup.node.reached.latest })
+      .catch(({ code }: NodeJS.ErrnoException) => {
+        tell(`Cannot save the account's index in --dir: ${code}.`);
+      });
   }
 
   private async readKeys(): Promise<Keys> {

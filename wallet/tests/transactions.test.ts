@@ -90,13 +90,13 @@ describe("a transaction", { concurrency: true }, () => {
     const { client, shell, sent, onSending, passOn, deposits } = await signedUp(test);
     const killed = async (command: string, fate: (raw: Hex) => Promise<unknown>) => {
       const stop = new AbortController();
-      onSending(async (raw) => {
-        await fate(raw);
+      onSending(() => {
         stop.abort();
         return INTERNAL_ERROR;
       });
       const { stderr } = await shell.run(command, stop.signal);
       assert.ok(stderr.includes(keccak256(sent.at(-1) as Hex)), stderr);
+      await fate(sent.at(-1) as Hex);
       onSending(() => undefined);
     };
     await killed("tutti-wallet deposit 2", async (raw) =>
@@ -142,6 +142,11 @@ describe("a transaction", { concurrency: true }, () => {
       method === "eth_getBlockByNumber" && params?.[0] === "latest" && looks++ < 5 ? { result: old } : undefined;
     assert.match(await shell.succeeds(`tutti-wallet deposit 3 --rpc ${lagging.url} 2>&1`), /is behind.*Deposited 3/s);
     assert.deepEqual(await deposits(), [2, 3]);
+
+    // Nor does a computer that has only found the account go back behind that.
+    await shell.succeeds("tutti-wallet balance --dir other");
+    looks = 0;
+    assert.match(await shell.succeeds(`tutti-wallet balance --dir other --rpc ${lagging.url}`), /deposit of 3 ether/);
   });
 
   it("is signed first by a signer that can do that", PATIENT, async (test) => {
