@@ -23,6 +23,16 @@ Options were judged by reasoning, and only the chosen ones were built.
 - **A repeat could still deposit twice.** It saw the killed run's nonce unused, and took the next nonce from a later block. It now starts over if the two readings differ.
 - **Anvil answers from a block that it is still making,** so a nonce can look used one block early. A failure therefore needs a search that began after the finalized block.
 
+## The wide test
+
+`wallet/tests/storm.test.ts` puts five wallets, the sequencer and the settler behind one provider, and kills them all at random. The provider lags, stalls on an orphan with a huge sign-up, limits, prunes, drops transactions, loses answers and fails.
+Each user knows only what the wallet has printed. In the end all leave, and a referee compares their beliefs with the contract's events and ether. The seed fixes the choices, but not the timing.
+CI gives each fault one spell. For a longer run:
+
+    STORM_SECONDS=3600 STORM_SEED=7 STORM_LOGS=/tmp/storm cargo xtask wallet-test
+
+The earlier programs each failed it: the wallet's `fetch` ended on a pruned node, the settler exited at a restart, and the sequencer exited and advised a rewind.
+
 ## What is not known
 
 No real node has been tried. The provider in `wallet/tests/storm/` is a model of their faults, in front of anvil.
