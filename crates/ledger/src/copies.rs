@@ -22,7 +22,7 @@ use crate::waiting::{PATIENCE, within};
 pub const ARCHIVE: &str = "the archive";
 
 /// How long a command waits to hear whether a mirror is there.
-const ROLL_CALL_PATIENCE: Duration = Duration::from_secs(3);
+pub const ROLL_CALL_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A ledger's archive, and those of its mirrors that can be reached.
 #[derive(Clone)]
@@ -33,7 +33,7 @@ pub struct Copies {
     pub(crate) ledger: Arc<OnceLock<LedgerId>>,
     pub(crate) pack_entries: u64,
     pub(crate) cache: Option<PathBuf>,
-    has_lost_mirrors: bool,
+    pub(crate) has_lost_mirrors: bool,
 }
 
 impl Copies {
@@ -48,13 +48,19 @@ impl Copies {
         self.with_answers(number, Arc::new(Encoded(mirror)))
     }
 
-    /// Adds the disk of a stopped coordinator, in place of any running one of its number. A disk that has no number yet gets
-    /// the first free one.
+    /// Adds the disk of a stopped coordinator. A disk that has no number yet gets the first free one.
     pub async fn with_stopped(self, disk: Arc<dyn Store>) -> Result<Copies> {
         let stored = within(PATIENCE, object::get(&*disk, MIRROR_NUMBER)).await?.readable();
         let free = || (0..MIRRORS_MAX).find(|&number| !self.numbers().has(number));
         let number = stored.and_then(|opened| decode(&opened.payload)).or_else(free);
         let number = number.ok_or_else(|| Error::Refused(format!("a ledger has at most {MIRRORS_MAX} mirrors")))?;
+        if self.numbers().has(number) {
+            return Err(Error::Refused(format!(
+                "two of the disks are {}'s. Give each coordinator's --data-dir once, in their order. A restore takes any \
+                 other disk as --from",
+                mirror_name(number)
+            )));
+        }
         let mirror = Mirror::new(number, disk, self.pack_entries);
         mirror.settle();
         Ok(self.with_answers(number, mirror))
@@ -117,12 +123,33 @@ impl Copies {
             .await
     }
 
+    /// Fails unless each of these mirrors has answered the roll call, or the operator has called the silent ones lost.
+    pub(crate) fn require(&self, mirrors: MirrorSet, heads: &[(u8, Result<Head, Fault>)]) -> Result<()> {
+        let why_not = |number| match heads.iter().find(|(it, _)| *it == number) {
+            Some((_, head)) => head.as_ref().err().map(|fault| format!("{}: {fault}", mirror_name(number))),
+            None => Some(format!("{} is not named", mirror_name(number))),
+        };
+        let reasons = Vec::from_iter((0..MIRRORS_MAX).filter(|&number| mirrors.has(number)).filter_map(why_not));
+        if reasons.is_empty() || self.has_lost_mirrors {
+            return Ok(());
+        }
+        Err(Error::Refused(format!(
+            "a mirror that has not been read may hold what the other copies have lost ({}). Start its coordinator, or name \
+             every stopped one's --data-dir. Give --lost only if its disk is gone for good",
+            reasons.join("; ")
+        )))
+    }
+
     /// The mirrors that answer, with a stand-in for each other one if the lost mirrors count as emptied.
     pub(crate) async fn answering(&self, label: Label) -> Copies {
         let heads = self.roll_call().await;
         let answering = MirrorSet::from_iter(heads.iter().filter(|(_, head)| head.is_ok()).map(|&(number, _)| number));
-        let lost = (0..MIRRORS_MAX).filter(|&number| self.has_lost_mirrors && !answering.has(number));
-        lost.fold(self.only(answering), |copies, number| copies.with_answers(number, Arc::new(Emptied(label))))
+        self.only(answering).with_stand_ins(label)
+    }
+
+    pub(crate) fn with_stand_ins(self, label: Label) -> Copies {
+        let lost = (0..MIRRORS_MAX).filter(|&number| self.has_lost_mirrors && !self.numbers().has(number));
+        lost.fold(self.clone(), |copies, number| copies.with_answers(number, Arc::new(Emptied(label))))
     }
 }
 

@@ -75,8 +75,9 @@ impl<'a> Copying<'a> {
         if self.entries(&layout::loose(&*self.target).await?, check, |_| false).await? == Filled::Forked {
             return Err(Error::Unavailable("it has a rival to one of the ledger's entries".into()));
         }
-        if let Err(lost) = self.older_packs(check).await? {
-            tracing::warn!("{lost}");
+        match self.older_packs(check).await? {
+            Err(Error::Refused(lost)) => tracing::warn!("{lost}"),
+            packs => packs?,
         }
         Ok(bodies)
     }
@@ -124,7 +125,19 @@ impl<'a> Copying<'a> {
         result
     }
 
-    async fn body(&self, body: BodyRef, trusted: &BTreeSet<String>) -> Result<()> {
+    /// Copies every waiting body that any copy has. One that none has may just have got its outcome.
+    pub async fn surviving_bodies(&self) -> Result<()> {
+        let listed = BTreeSet::from_iter(self.target.list(BODIES).await?);
+        for body in Vec::from_iter(self.chain.state().waiting().map(|(.., body)| body)) {
+            match self.body(body, &listed).await {
+                Err(Error::BodyLost { is_certain: true, .. }) => {}
+                result => result?,
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn body(&self, body: BodyRef, trusted: &BTreeSet<String>) -> Result<()> {
         let mut objects = Seal::read(self.sources, body).await?.names(body.upload);
         objects.push((layout::seal(body), body.seal));
         objects.retain(|(name, _)| !trusted.contains(name));
@@ -267,6 +280,30 @@ impl<'a> Copying<'a> {
         Ok(result)
     }
 
+    /// The chain's packs from before its last restore under whose names the copy has another history's.
+    pub async fn rival_packs(&self) -> Result<Vec<(Index, Mark)>> {
+        let (restored, mut rivals) = (self.chain.label().era, Vec::new());
+        let closed = self.chain.tip.closed.iter().copied().rfind(|last| last.position.era < restored);
+        let mut indexes = Indexes::new(self.sources, closed.min(self.chain.base_mark()), Position::default());
+        while let Some((index, last)) = indexes.next().await? {
+            if last.position.ends_a_pack(self.sources.pack_entries)
+                && Index::get(&*self.target, index.first).await?.is_some_and(|held| !held.has(last))
+            {
+                rivals.push((index, last));
+            }
+        }
+        Ok(rivals)
+    }
+
+    /// Sets those aside, and copies the chain's own.
+    pub async fn replace_rival_packs(&self) -> Result<()> {
+        let mut result = Ok(());
+        for (index, last) in self.rival_packs().await? {
+            result = result.and(self.older_pack(&index, last).await?);
+        }
+        result
+    }
+
     /// Reads and mends the loose ends of the closed eras before the last pack, which no pack will ever replace.
     pub async fn closed_ends(&self) -> Result<()> {
         let base = self.chain.base_mark().map(|base| base.position);
@@ -290,10 +327,11 @@ impl<'a> Copying<'a> {
             // The index still leads to the earlier packs, and still shows which keys are taken.
             Err(hole) if is_pack => {
                 pack::ensure(&*self.target, &index.first.part(Part::Index), &index.encode()).await?;
-                return Ok(Err(Error::Unavailable(format!(
-                    "no copy that answers has the entries {} to {}",
-                    index.first, hole.mark.position
-                ))));
+                let why = format!("no copy that answers has the entries {} to {}", index.first, hole.mark.position);
+                return Ok(Err(match hole.miss.silence {
+                    Some(fault) => Error::Unavailable(format!("{why}, and one copy cannot be used: {fault}")),
+                    None => Error::Refused(why),
+                }));
             }
             Err(hole) => return Err(hole.into()),
         };
@@ -325,6 +363,11 @@ impl<'a> Copying<'a> {
             // A trace begins at the last state, or else at one of the packs before it.
             self.last_pack(Check::Contents).await?;
             if self.sources.is_on(self.chain, last).await? {
+                for &position in slots.iter().filter(|position| position.era < self.label.era) {
+                    if Slot::get(target, position).await?.slot().is_some_and(|slot| !index.has(slot.entry.mark)) {
+                        label::set_aside(target, &position.name(), None).await?;
+                    }
+                }
                 self.delete(slots.iter().map(|position| position.name())).await?;
                 let mut earlier = self.packs_newest_first().skip(2).skip_while(|&earlier| earlier > first);
                 self.delete(earlier.by_ref().take(3).map(|earlier| earlier.part(Part::State))).await?;

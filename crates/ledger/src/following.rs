@@ -1,7 +1,6 @@
 //! The tasks by which a coordinator follows the log: heartbeats, probes of the archive, surveys, packs, and its local files.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout};
@@ -19,21 +18,15 @@ use crate::entry::Mark;
 use crate::error::{Error, Result};
 use crate::heartbeat::{Gossip, HEARD_FOR, Hints, Known, Role};
 use crate::label::{self, Label, Labelled, NO_LABEL};
-use crate::layout::{self, HINTS, MIRROR_NUMBER, Position};
-use crate::log::Memory;
+use crate::layout::{self, BACKUP_END, HINTS, MIRROR_NUMBER};
 use crate::node::Node;
 use crate::object::{self, decode, encode, is_taken};
 use crate::outflow::Outflow;
 use crate::pack::{self, Pack};
-use crate::quorum::MirrorSet;
-use crate::survey::{Grace, Shown, Survey};
+use crate::recalling::{MARK_PATIENCE, keep_mark, keep_spreading, recall, watch};
+use crate::survey::{Grace, IS_BACKUP};
 use crate::takeover::Takeover;
 use crate::waiting::{PATIENCE, RETRY_PAUSE, within};
-
-/// A write of `--mark-file` that takes longer than this is reported, and no longer waited for.
-pub const MARK_PATIENCE: Duration = Duration::from_secs(1);
-/// What a leader takes for written while the mark cannot be, so that it does not wait.
-const UNMARKED: Position = Position { era: u64::MAX, slot: u64::MAX };
 
 pub fn start(node: &Arc<Node>) {
     for link in node.copies.mirrors.iter().filter(|link| link.number != node.options.number) {
@@ -52,7 +45,16 @@ pub fn start(node: &Arc<Node>) {
     node.spawn(async move {
         // Nothing may be learned before the mark is there to hold it against.
         recall(&shared).await;
-        futures::join!(follow_heartbeats(&shared), survey_when_in_doubt(&shared), keep_mark(&shared));
+        shared.has_recalled.set(true);
+        let periods = shared.options.periods;
+        futures::join!(
+            follow_heartbeats(&shared),
+            survey_when_in_doubt(&shared),
+            keep_mark(&shared),
+            keep_spreading(&shared),
+            watch(&shared, shared.own_store(), periods.probe, |_| true),
+            watch(&shared, shared.copies.archive.clone(), periods.tend, |role| matches!(role, Role::Leading { .. })),
+        );
     });
 }
 
@@ -146,63 +148,22 @@ async fn survey_when_in_doubt(node: &Node) {
         let is_stuck = std::mem::replace(&mut beyond_before, beyond).is_some_and(|before| Some(before) > position);
         let is_wanted = node.wants_survey.change(std::mem::take) || is_stuck;
         let is_leaderless = node.leader().1 > node.options.periods.silence;
-        let has_loss = node.status.lock().loss.is_some();
-        if is_wanted || is_leaderless || has_loss || !node.is_surveyed.get() {
+        if is_wanted || is_leaderless || node.halt().is_some() || !node.is_surveyed.get() {
+            let began = Instant::now();
             let takeover = Takeover { copies: &node.copies, log: &node.log, heard: &node.heard() };
             let found = match takeover.survey(Grace::BRIEF).await {
                 Err(Error::Halted(_)) => takeover.survey(Grace::AMPLE).await,
                 found => found,
             };
             node.note_survey(&found);
+            if found.is_ok() {
+                node.mirror.gossip.change(|gossip| drop(gossip.halt.take_if(|(_, heard)| *heard < began)));
+            }
             if is_wanted {
                 node.doubt();
             }
         }
         sleep(if node.is_surveyed.get() { node.options.periods.probe } else { RETRY_PAUSE }).await;
-    }
-}
-
-/// Reads `--mark-file`, and learns what the coordinator's own disk attests, which needs no other copy.
-async fn recall(node: &Node) {
-    if let Some(folder) = &node.options.mark {
-        let stored = loop {
-            match within(PATIENCE, object::get(&**folder, &node.options.mark_name)).await {
-                Ok(stored) => break stored.readable(),
-                Err(fault) => node.warn("mark", Some(format!("--mark-file cannot be read: {fault}"))),
-            }
-            sleep(node.options.periods.probe).await;
-        };
-        node.warn("mark", None);
-        *node.log.remembered.lock() = stored.and_then(|opened| decode::<Memory>(&opened.payload));
-    }
-    let own = node.copies.only(MirrorSet::from_iter([node.options.number]));
-    if let Ok(shown) = within(MARK_PATIENCE, Shown::of_mirror(&own.mirrors[0], None)).await {
-        // What is missing from this disk shows in the first survey of all copies.
-        let _ = Survey::of_one(&own, shown).learn(&node.log, &[]).await;
-    }
-}
-
-async fn keep_mark(node: &Node) {
-    let Some(folder) = &node.options.mark else { return };
-    let mut written = None;
-    loop {
-        let is_due = |chain: &Chain| Some(chain.head()) != written && node.log.remembered.lock().is_none();
-        let chain = node.log.until(is_due).await;
-        let mut write = folder.put(&node.options.mark_name, object::wrap(&encode(&Memory::of(&chain))));
-        let result = match timeout(MARK_PATIENCE, &mut write).await {
-            Ok(result) => result,
-            Err(_) => {
-                node.warn("mark", Some("--mark-file cannot be written: its disk does not answer".into()));
-                node.marked.set(Some(UNMARKED));
-                write.await
-            }
-        };
-        node.warn("mark", result.as_ref().err().map(|fault| format!("--mark-file cannot be written: {fault}")));
-        node.marked.set(Some(if result.is_ok() { chain.position() } else { UNMARKED }));
-        match result {
-            Ok(()) => written = Some(chain.head()),
-            Err(_) => sleep(node.options.periods.probe).await,
-        }
     }
 }
 
@@ -259,13 +220,19 @@ async fn heed(node: &Arc<Node>, labelled: Labelled, own: Option<Option<Label>>) 
             "it holds another ledger than this coordinator's --data-dir; {advice}"
         )));
     }
-    if own.is_some_and(|own| own.is_none_or(|own| own.era < label.era)) {
+    if !node.is_surveyed.get() && is_taken(&*node.copies.archive, BACKUP_END).await? {
+        return Err(Error::Unavailable(IS_BACKUP.into()));
+    }
+    // A later restore's label hides the disk's last entries, so those are recalled first.
+    if own.is_some_and(|own| own.is_none_or(|own| own.era < label.era && node.has_recalled.get())) {
         // The mirror reports its own disk's faults, and a coordinator can lead without it.
         let _ = timeout(MARK_PATIENCE, node.mirror.take_label(label)).await;
     }
     node.copies.ledger.get_or_init(|| label.ledger);
-    if node.log.chain().is_some_and(|chain| chain.label().era < label.era) {
-        node.wants_survey.set(true);
+    match node.log.chain().map(|chain| chain.label().era) {
+        Some(era) if era < label.era => node.wants_survey.set(true),
+        Some(era) if era > label.era => node.wants_search.set(true),
+        _ => {}
     }
     Ok(())
 }

@@ -99,6 +99,8 @@ pub struct Gossip {
     pub hints: Hints,
     /// How often any coordinator's doubts have risen.
     pub doubts: u64,
+    /// The last halt that was heard, and when. Only a later survey ends it, and never its sender's silence.
+    pub halt: Option<(String, Instant)>,
 }
 
 impl Gossip {
@@ -110,6 +112,9 @@ impl Gossip {
             self.leader = Some((beat.from, epoch, at));
         }
         self.doubts += u64::from(before.as_ref().is_some_and(|before| beat.doubts > before.beat.doubts));
+        if let Some(why) = &beat.halt {
+            self.halt = Some((why.clone(), at));
+        }
         if let Some(hints) = beat.hints.take() {
             self.take_hints(hints);
         }

@@ -109,14 +109,19 @@ pub async fn mark_eras(store: &dyn Store, eras: &[u64]) -> Result<(), Fault> {
 /// Puts an object in place of a damaged one, or of a closed era's loser. What was there is kept, unless it is part of a body,
 /// which must not outlive its batch.
 pub async fn replace(store: &dyn Store, name: &str, object: Bytes) -> Result<(), Fault> {
-    match store.get(name).await {
-        Ok(Some(old)) if old != object && !name.starts_with(BODIES) => {
-            store.create(&layout::set_aside(name, &digest(&old)), old).await?;
-        }
-        Ok(_) | Err(Fault::Damaged) => {}
-        Err(fault) => return Err(fault),
-    }
+    set_aside(store, name, Some(&object)).await?;
     store.put(name, object).await
+}
+
+/// Keeps the object of this name under another too, unless it is the `successor` already.
+pub async fn set_aside(store: &dyn Store, name: &str, successor: Option<&Bytes>) -> Result<(), Fault> {
+    match store.get(name).await {
+        Ok(Some(old)) if Some(&old) != successor && !name.starts_with(BODIES) => {
+            store.create(&layout::set_aside(name, &digest(&old)), old).await.map(drop)
+        }
+        Ok(_) | Err(Fault::Damaged) => Ok(()),
+        Err(fault) => Err(fault),
+    }
 }
 
 /// Has a mirror refuse every entry of an earlier era than this. The mirror sees the call even if its disk has the marker.

@@ -4,11 +4,12 @@
 //! label                     the ledger's id, and its last restore's era
 //! eras/ERA                  a marker: earlier eras are closed
 //! log/ERA/SLOT              an entry, and its parent's bytes
+//! log/evidence/             confirmed entries that the log was found to lack, and their ids
 //! packs/ERA/FIRST.entries   256 entries, from the slot FIRST
 //! packs/ERA/FIRST.state     the state after them
 //! packs/ERA/FIRST.index     their hashes, and the slots of their ids and idempotency keys
 //! bodies/EPOCH-UPLOAD/...   chunks of up to 1 MiB, and a seal
-//! set-aside/                whatever was replaced
+//! set-aside/                whatever was replaced, and the entries that a restore has abandoned
 //! backup-end                in a backup, its last entry
 //! ```
 
@@ -25,11 +26,15 @@ pub const ERAS: &str = "chain/eras/";
 pub const LOG: &str = "chain/log/";
 pub const PACKS: &str = "chain/packs/";
 pub const SET_ASIDE: &str = "chain/set-aside/";
+/// It lies among the slots, so that the one listing of a survey shows both.
+pub const EVIDENCE: &str = "chain/log/evidence/";
 /// In a backup, the confirmed entry up to which the backup is whole.
 pub const BACKUP_END: &str = "chain/backup-end";
-/// These two belong to one mirror, and are never copied.
+/// These three belong to one mirror, and are never copied.
 pub const MIRROR_NUMBER: &str = "mirror-number";
 pub const HINTS: &str = "hints";
+/// Shows that the mirror's coordinator has written a `--mark-file`.
+pub const HAS_MARK: &str = "has-mark";
 
 /// How many entries a pack holds. Only tests use another number.
 pub const PACK_ENTRIES: u64 = 256;
@@ -129,6 +134,16 @@ pub async fn markers(store: &dyn Store) -> Result<BTreeSet<u64>, Fault> {
 /// Where the object of this name goes when it is replaced.
 pub fn set_aside(name: &str, hash: &Digest) -> String {
     format!("{SET_ASIDE}{}-{}", name.trim_start_matches(CHAIN).replace('/', "-"), hex::encode(&hash[..8]))
+}
+
+/// Whether this name, among those that are set aside, is a slot's.
+pub fn was_slot(name: &str) -> bool {
+    name.strip_prefix(SET_ASIDE).is_some_and(|name| name.starts_with("log-"))
+}
+
+/// Whether it is that of a pack's entries.
+pub fn was_pack(name: &str) -> bool {
+    name.strip_prefix(SET_ASIDE).is_some_and(|name| name.starts_with("packs-") && name.contains(".entries-"))
 }
 
 pub fn upload_folder(upload: UploadId) -> String {

@@ -1,53 +1,50 @@
 //! What this process knows to be confirmed. That only ever moves along one chain, unless a restore has abandoned entries.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
-use tutti_records::{LastIds, LedgerId};
 
 use crate::cache::Cache;
 use crate::chain::{Chain, Tip};
 use crate::entry::{Entry, Mark};
 use crate::error::{Error, Result};
+use crate::evidence::Evidence;
 use crate::sources::{Hole, Sources};
 use crate::view::{Reader, View};
 use crate::waiting::Signal;
-
-/// A confirmed entry, and the ids that had been given out by then.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Memory {
-    pub ledger: LedgerId,
-    pub mark: Mark,
-    pub last_ids: LastIds,
-}
-
-impl Memory {
-    pub fn of(chain: &Chain) -> Memory {
-        Memory { ledger: chain.state().ledger(), mark: chain.head(), last_ids: chain.state().last_ids() }
-    }
-
-    /// Whether the chain is long enough to tell if it keeps this memory.
-    fn is_reached_by(&self, chain: &Chain) -> bool {
-        self.ledger != chain.state().ledger() || self.mark.position <= chain.position()
-    }
-}
 
 pub struct Log {
     pub reader: Arc<Reader>,
     pub views: watch::Sender<Option<View>>,
     /// What `--mark-file` held at the start, until a chain is known to keep it.
-    pub remembered: Mutex<Option<Memory>>,
-    /// The ids that an earlier version has given out.
-    pub earlier_ids: LastIds,
+    pub remembered: Mutex<Option<Evidence>>,
+    /// All other evidence, by its name. `None` once a chain is known to keep it.
+    evidence: Mutex<BTreeMap<String, Option<Evidence>>>,
+    /// Set at each halt, until the evidence goes out to the copies.
+    pub has_lacked: Signal<bool>,
 }
 
 impl Log {
     pub fn new(sources: Arc<Sources>, cache: Option<PathBuf>) -> Log {
         let reader = Arc::new(Reader { sources, cache: Cache::new(cache), latest: Signal::default() });
-        Log { reader, views: watch::Sender::new(None), remembered: Mutex::default(), earlier_ids: LastIds::default() }
+        let (remembered, evidence, has_lacked) = Default::default();
+        Log { reader, views: watch::Sender::new(None), remembered, evidence, has_lacked }
+    }
+
+    /// From now on, the log takes no chain that does not keep this.
+    pub fn note(&self, all: impl IntoIterator<Item = Evidence>) {
+        for evidence in all {
+            self.evidence.lock().entry(evidence.name()).or_insert(Some(evidence));
+        }
+    }
+
+    /// The evidence that no chain is known to keep yet.
+    pub fn open_evidence(&self) -> Vec<Evidence> {
+        let remembered = self.remembered.lock().clone();
+        self.evidence.lock().values().flatten().cloned().chain(remembered).collect()
     }
 
     pub fn chain(&self) -> Option<Arc<Chain>> {
@@ -67,15 +64,22 @@ impl Log {
     pub async fn confirm(&self, mark: Mark, sources: &Sources, read: &[Arc<Entry>]) -> Result<()> {
         let known = self.chain();
         if let Some(known) = known.as_ref().filter(|known| known.position() >= mark.position) {
-            let is_kept = mark.position.era < known.label().era || sources.is_on(known, mark).await?;
-            return if is_kept {
-                Ok(())
-            } else {
-                Err(self.halt(format!("two histories are confirmed at the entry {mark}"), read))
-            };
+            if mark.position.era < known.label().era || sources.is_on(known, mark).await? {
+                return Ok(());
+            }
+            let other = sources.trace(mark, &[], read).await.map(|chain| Evidence::of(&chain));
+            let other = other.unwrap_or_else(|_| Evidence::among(known.state().ledger(), mark, read));
+            self.note([Evidence::of(known), other]);
+            return Err(self.halt(format!("two histories are confirmed at the entry {mark}"), read));
         }
-        let traced = sources.trace(mark, known.as_slice(), read).await;
-        self.take(traced.map_err(|hole| self.halt_at(hole, read))?, sources).await
+        match sources.trace(mark, known.as_slice(), read).await {
+            Ok(chain) => self.take(chain, sources).await,
+            Err(hole) => {
+                let shows_it = |entry: &&Arc<Entry>| entry.attested() == Some(mark) && hole.miss.silence.is_none();
+                self.note(read.iter().find(shows_it).map(|entry| Evidence::among(entry.ledger, mark, read)));
+                Err(self.halt_at(hole, read))
+            }
+        }
     }
 
     /// Takes a confirmed chain, if it is the longest that is known.
@@ -85,7 +89,7 @@ impl Log {
             if known.as_ref().is_some_and(|known| known.position() >= chain.position()) {
                 return Ok(());
             }
-            self.check_keeps_memory(&chain, sources).await?;
+            let kept = self.check_keeps_memory(&chain, sources).await?;
             let is_taken = self.replace(|latest| {
                 // The base may have moved on while the chain was being extended.
                 let is_later =
@@ -96,7 +100,7 @@ impl Log {
                 is_unchanged.then(|| base.map_or_else(|| chain.clone(), |base| chain.packed_to(base)))
             });
             if is_taken {
-                self.remembered.lock().take_if(|memory| memory.is_reached_by(&chain));
+                self.close(&kept);
                 return Ok(());
             }
         }
@@ -119,37 +123,37 @@ impl Log {
         is_replaced
     }
 
-    /// Halts unless the chain has each earlier entry that this process remembers, or a restore has abandoned that entry and
-    /// skipped its ids.
-    pub async fn check_keeps_memory(&self, chain: &Chain, sources: &Sources) -> Result<()> {
-        if self.chain().is_none() && !chain.state().last_ids().covers(&self.earlier_ids) {
-            return Err(Error::Halted(format!(
-                "the ledger is halted, because an earlier version's mark or `ledger.redb` on this machine shows ids that the \
-                 ledger lacks ({}). If the ledger has saved nothing yet, stop the coordinators, delete `chain` in the archive \
-                 and in each --data-dir, and run `tutti ledger init` with that --data-dir. If those ids are of no use any \
-                 more, move both files away",
-                self.earlier_ids
-            )));
-        }
-        let known = self.chain().filter(|known| chain.has(known.head()) != Some(true)).map(|known| Memory::of(&known));
-        let remembered = self.remembered.lock().clone();
-        for memory in known.into_iter().chain(remembered).filter(|memory| memory.is_reached_by(chain)) {
-            if memory.ledger != chain.state().ledger() {
-                if chain.state().last_ids().covers(&memory.last_ids) {
-                    continue;
-                }
-                let why = "--mark-file shows that an earlier ledger gave out ids that this one has not skipped";
-                return Err(self.halt(why.into(), &[]));
-            }
-            let restore = chain.state().restores().last().filter(|restore| restore.era > memory.mark.position.era);
-            let is_skipped = restore.is_some_and(|restore| restore.last_ids.covers(&memory.last_ids));
-            if !is_skipped && !sources.is_on(chain, memory.mark).await? {
-                return Err(
-                    self.halt(format!("the log no longer has the confirmed entry {}", memory.mark), &chain.entries)
-                );
+    /// Halts unless the chain keeps the one that is known, and all the evidence that it reaches. Returns that evidence.
+    pub async fn check_keeps_memory(&self, chain: &Chain, sources: &Sources) -> Result<Vec<Evidence>> {
+        let known =
+            self.chain().filter(|known| chain.has(known.head()) != Some(true)).map(|known| Evidence::of(&known));
+        let mut reached = Vec::from_iter(known.into_iter().chain(self.open_evidence()));
+        reached.retain(|evidence| evidence.is_reached_by(chain));
+        for evidence in &reached {
+            let is_kept = match evidence.is_kept_by(chain) {
+                Some(is_kept) => is_kept,
+                None => sources.is_on(chain, evidence.mark).await?,
+            };
+            if !is_kept {
+                // The known chain keeps its own evidence, and that must go out all the same.
+                self.evidence.lock().insert(evidence.name(), Some(evidence.clone()));
+                return Err(self.halt(evidence.complaint(chain), &chain.entries));
             }
         }
-        Ok(())
+        Ok(reached)
+    }
+
+    /// Holds the evidence that has come since against the chain that is known.
+    pub async fn check_evidence(&self, sources: &Sources) -> Result<()> {
+        let Some(chain) = self.chain() else { return Ok(()) };
+        self.check_keeps_memory(&chain, sources).await.map(|kept| self.close(&kept))
+    }
+
+    fn close(&self, kept: &[Evidence]) {
+        for name in kept.iter().map(Evidence::name) {
+            self.remembered.lock().take_if(|remembered| remembered.name() == name);
+            self.evidence.lock().entry(name).and_modify(|evidence| *evidence = None);
+        }
     }
 
     /// A hole is a loss only if every copy that was asked has answered.
@@ -162,8 +166,9 @@ impl Log {
 
     /// The error for a loss. It names the highest ids that this process knows of, and those in the entries that it has `read`.
     pub fn halt(&self, why: String, read: &[Arc<Entry>]) -> Error {
+        self.has_lacked.set(true);
         let mut last_ids = self.chain().map(|chain| chain.state().last_ids()).unwrap_or_default();
-        last_ids.extend(self.remembered.lock().iter().flat_map(|memory| memory.last_ids.iter()));
+        last_ids.extend(self.open_evidence().iter().flat_map(|evidence| evidence.last_ids.iter()));
         last_ids.extend(read.iter().flat_map(|entry| entry.edits()).flat_map(|edit| edit.last_ids()));
         Error::Halted(format!(
             "the ledger is halted, because {why}. Bring back any copy that is missing. Otherwise run `tutti ledger restore` \

@@ -18,8 +18,9 @@ use crate::copies::{ARCHIVE, Copies};
 use crate::delay::{Delays, Lag, RoundTrips};
 use crate::entry::Mark;
 use crate::error::{Error, Result};
+use crate::evidence::Evidence;
 use crate::health::{Health, Peer};
-use crate::heartbeat::{HEARD_FOR, Heard, Heartbeat, Role};
+use crate::heartbeat::{Gossip, HEARD_FOR, Heard, Heartbeat, Role};
 use crate::layout::Position;
 use crate::log::Log;
 use crate::mirror::Mirror;
@@ -52,7 +53,11 @@ pub struct Node {
     pub is_surveyed: Signal<bool>,
     /// Whether a probe of the archive has ended since the start.
     pub is_probed: Signal<bool>,
+    /// Whether `--mark-file` and the end of the coordinator's own disk have been read.
+    pub has_recalled: Signal<bool>,
     pub wants_survey: Signal<bool>,
+    /// Set when a copy may have got abandoned entries that the leader has not searched.
+    pub wants_search: Signal<bool>,
     /// The last entry for which a write of `--mark-file` has ended.
     pub marked: Signal<Option<Position>>,
     /// Set from an upload that the archive did not take, until it takes a body again.
@@ -77,6 +82,8 @@ pub struct Status {
     pub answered: BTreeMap<u8, Range<Instant>>,
     /// The loss that the last survey found.
     pub loss: Option<String>,
+    /// Why `--mark-file` has not been read yet.
+    pub mark_fault: Option<String>,
     /// Set while the ledger that was imported is still being written to.
     pub old_ledger_lives: Option<String>,
     /// Since when the cache has not covered the chain.
@@ -128,6 +135,7 @@ impl Node {
             mirrors: BTreeMap::new(),
             answered: BTreeMap::new(),
             loss: None,
+            mark_fault: None,
             old_ledger_lives: None,
             cache_behind: None,
             led: Instant::now(),
@@ -136,7 +144,10 @@ impl Node {
             record: Bytes::new(),
             warnings: BTreeMap::new(),
         };
-        let log = Log { earlier_ids: options.earlier_ids.clone(), ..Log::new(sources, options.cache.clone()) };
+        let log = Log::new(sources, options.cache.clone());
+        log.note(
+            (!options.earlier_ids.0.is_empty()).then(|| Evidence::of_earlier_version(options.earlier_ids.clone())),
+        );
         let status = Mutex::new(status);
         Node {
             stalls: Stalls::new(options.periods.heartbeat).into(),
@@ -152,7 +163,9 @@ impl Node {
             doubts: Signal::default(),
             is_surveyed: Signal::default(),
             is_probed: Signal::default(),
+            has_recalled: Signal::default(),
             wants_survey: Signal::default(),
+            wants_search: Signal::default(),
             marked: Signal::default(),
             body_fault: Signal::default(),
             is_closed: Signal::default(),
@@ -233,9 +246,11 @@ impl Node {
     }
 
     pub fn halt(&self) -> Option<String> {
-        let heard =
-            || self.mirror.gossip.read(|gossip| gossip.recent(HEARD_FOR).find_map(|heard| heard.beat.halt.clone()));
-        self.own_halt().or_else(heard)
+        let heard = |gossip: &Gossip| {
+            let announced = || gossip.recent(HEARD_FOR).find_map(|heard| heard.beat.halt.clone());
+            gossip.halt.clone().map(|(why, _)| why).or_else(announced)
+        };
+        self.own_halt().or_else(|| self.mirror.gossip.read(heard))
     }
 
     /// Why no fresh answer can be given, as far as that is known without asking any copy.
@@ -245,6 +260,9 @@ impl Node {
         }
         let (number, mirrors) = (self.options.number, self.log.chain().map(|chain| chain.state().mirrors()));
         let status = self.status.lock();
+        if let Some(why) = &status.mark_fault {
+            return Some(Error::Unavailable(why.clone()));
+        }
         if let Some(why) = &status.archive_is_unsafe {
             return Some(Error::Unavailable(why.clone()).of(ARCHIVE));
         }

@@ -1,4 +1,5 @@
-//! The leader's search for proofs, revocations and idempotency keys among the entries that a restore has abandoned.
+//! The leader's search among the entries that a restore has abandoned: for proofs, cancels, revocations and idempotency keys, and
+//! for ids that the restore has not skipped.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,11 +11,12 @@ use tutti_store::Store;
 
 use crate::abandoned::Pool;
 use crate::chain::Chain;
-use crate::copying::Bounded;
+use crate::copying::{Bounded, Check};
 use crate::entry::Entry;
 use crate::error::{Error, Result};
 use crate::label;
-use crate::layout::{self, Position};
+use crate::layout::{self, Position, SET_ASIDE};
+use crate::node::Node;
 use crate::tenure::Tenure;
 use crate::waiting::{PATIENCE, within};
 
@@ -28,21 +30,24 @@ pub async fn keep_salvaging<F: Future<Output = Result<Reply>>>(tenure: &Tenure, 
         return std::future::pending().await;
     }
     loop {
-        let chain = tenure.chain();
-        let (mut stores, mut listed) = (Vec::<Arc<dyn Store>>::new(), BTreeSet::new());
-        for store in node.copies.only(node.reachable()).stores() {
+        node.wants_search.set(false);
+        let (chain, reachable) = (tenure.chain(), node.reachable());
+        let (copies, mut stores, mut listed) = (node.copies.only(reachable), Vec::new(), BTreeSet::new());
+        for (mirror, store) in copies.mirrors.iter().map(|link| Some(link.number)).chain([None]).zip(copies.stores()) {
             let list = async {
                 label::get(&*store).await?.of(chain.label().ledger)?;
-                Ok::<_, Error>(layout::loose(&*store).await?)
+                Ok::<_, Error>((layout::loose(&*store).await?, store.list(SET_ASIDE).await?))
             };
-            if let Ok(loose) = within(PATIENCE, list).await {
-                listed.extend(loose.into_iter().filter(|&position| is_abandoned(&chain, position)));
-                stores.push(Arc::new(Bounded(store)));
+            if let Ok((loose, aside)) = within(PATIENCE, list).await {
+                let loose = loose.into_iter().filter(|&it| is_abandoned(&chain, it)).map(Position::name);
+                listed.extend(loose.chain(aside).map(|name| (mirror, name)));
+                stores.push((mirror, Arc::new(Bounded(store)) as Arc<dyn Store>));
             }
         }
-        let now = Some((listed, in_doubt(&chain)));
-        if now != searched && search(tenure, &chain, &stores, &submit).await.is_ok() {
-            searched = now;
+        let is_new =
+            searched.as_ref().is_none_or(|(old, doubts)| !listed.is_subset(old) || *doubts != in_doubt(&chain));
+        if is_new && search(tenure, &chain, &stores, &submit).await.is_ok() {
+            searched = Some((listed, in_doubt(&chain)));
         }
         // A copy that keeps failing must not keep the ledger out of service.
         tries += 1;
@@ -51,11 +56,20 @@ pub async fn keep_salvaging<F: Future<Output = Result<Reply>>>(tenure: &Tenure, 
             continue;
         }
         node.is_salvaging.set(false);
-        let _ = timeout(node.options.periods.tend, node.log.until(|later| in_doubt(later) != in_doubt(&chain))).await;
+        let has_news = async {
+            while !node.wants_search.get()
+                && node.reachable() == reachable
+                && in_doubt(&tenure.chain()) == in_doubt(&chain)
+            {
+                sleep(node.options.periods.heartbeat).await;
+            }
+        };
+        let _ = timeout(node.options.periods.tend, has_news).await;
         sleep(node.options.periods.heartbeat).await;
     }
 }
 
+/// A rival in one of the chain's own slots is set aside when its copy is tended, and is found there.
 fn is_abandoned(chain: &Chain, position: Position) -> bool {
     position.era < chain.label().era && !chain.passes(position)
 }
@@ -68,23 +82,28 @@ fn in_doubt(chain: &Chain) -> usize {
 async fn search<F: Future<Output = Result<Reply>>>(
     tenure: &Tenure,
     chain: &Chain,
-    stores: &[Arc<dyn Store>],
+    stores: &[(Option<u8>, Arc<dyn Store>)],
     submit: &impl Fn(Request) -> F,
 ) -> Result<()> {
-    let (mut pool, pack_entries) = (Pool::default(), tenure.node.options.pack_entries);
-    for store in stores {
-        pool.add(store, |position| is_abandoned(chain, position)).await?;
+    let (node, mut pool): (&Node, _) = (&tenure.node, Pool::default());
+    for (mirror, store) in stores {
+        pool.add(store, *mirror, |position| is_abandoned(chain, position)).await?;
     }
-    let confirmed = pool.confirmed();
-    let loose = Vec::from_iter(pool.entries.values().filter(|entry| confirmed.contains(&entry.mark)).cloned());
+    let abandoned = pool.abandoned(chain, node.sources(), chain.label().era, Check::Names).await?;
+    node.log.note(abandoned.traces(chain).await?.evidence.into_values());
+    if let halted @ Err(Error::Halted(_)) = node.log.check_evidence(node.sources()).await {
+        node.note_survey(&halted);
+        return halted;
+    }
+    // An entry that may never have been confirmed can only take rights away: a worker's, or a batch's to its proof.
+    let takes_away = |edit: &Edit| matches!(edit, Edit::Revoke(_)) || edit.cancels().is_some();
+    offer(tenure, &abandoned.unconfirmed(), takes_away, submit).await?;
     // A proof can be checked only once its verifying key is back.
     for wants_proofs in [false, true] {
-        for &first in pool.packs.keys().filter(|first| is_abandoned(chain, first.plus(pack_entries - 1))) {
-            let mut entries = pool.pack(first).await?;
-            entries.retain(|entry| is_abandoned(chain, entry.position()));
-            offer(tenure, &entries, wants_proofs, submit).await?;
+        for nth in 0..abandoned.runs() {
+            let is_wanted = |edit: &Edit| edit.may_be_salvaged() && edit.proof().is_some() == wants_proofs;
+            offer(tenure, &abandoned.run(chain, nth).await?, is_wanted, submit).await?;
         }
-        offer(tenure, &loose, wants_proofs, submit).await?;
     }
     Ok(())
 }
@@ -92,14 +111,13 @@ async fn search<F: Future<Output = Result<Reply>>>(
 async fn offer<F: Future<Output = Result<Reply>>>(
     tenure: &Tenure,
     entries: &[Arc<Entry>],
-    wants_proofs: bool,
+    is_wanted: impl Fn(&Edit) -> bool,
     submit: &impl Fn(Request) -> F,
 ) -> Result<()> {
     let (node, mut requests) = (&tenure.node, Vec::new());
     let view = node.log.view_of(tenure.chain());
-    let is_wanted = |edit: &Edit| edit.may_be_salvaged() && edit.proof().is_some() == wants_proofs;
-    for entry in entries.iter().filter(|entry| entry.ledger == view.state().ledger()) {
-        for edit in entry.edits().into_iter().filter(is_wanted) {
+    for entry in entries {
+        for edit in entry.edits().into_iter().filter(&is_wanted) {
             let request = || Request::Salvage { era: entry.position().era, edit: edit.clone() };
             let is_new = !decide(view.state(), &view.earlier(request().subjects()).await?, request()).0.is_empty();
             if is_new

@@ -178,15 +178,21 @@ impl Sources {
         if let Some(is_on) = chain.has(mark) {
             return Ok(is_on);
         }
-        let mut next = chain.base_mark();
-        while let Some(last) = next.filter(|last| last.position >= mark.position) {
-            let index = self.index_ending_in(last).await?;
-            if index.has(mark) {
-                return Ok(true);
-            }
-            next = index.parent;
+        Ok(self.mark_at(chain, mark.position, None).await? == Some(mark))
+    }
+
+    /// The chain's entry at this position. The search begins at the pack that ends in `above`, if that is nearer.
+    pub async fn mark_at(&self, chain: &Chain, position: Position, above: Option<Mark>) -> Result<Option<Mark>, Hole> {
+        if !chain.passes(position) || chain.base_mark().is_none_or(|base| base.position < position) {
+            return Ok(chain.slot_at(position).map(|slot| slot.entry.mark));
         }
-        Ok(false)
+        let ends = chain.tip.closed.iter().copied().chain(chain.base_mark()).chain(above);
+        let mut next = ends.filter(|end| end.position >= position).min();
+        while let Some(last) = next.filter(|last| last.position > position) {
+            let index = self.index_ending_in(last).await?;
+            next = index.mark_at(position).or(index.parent);
+        }
+        Ok(next)
     }
 }
 

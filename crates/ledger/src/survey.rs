@@ -8,7 +8,7 @@ use futures::stream::FuturesUnordered;
 use futures::{StreamExt, try_join};
 use tokio::time::{Instant, timeout_at};
 use tutti_records::Edit;
-use tutti_store::Store;
+use tutti_store::{Fault, Store};
 
 use crate::calls::MirrorLink;
 use crate::chain::Chain;
@@ -16,12 +16,17 @@ use crate::choice::{Findings, Seen, Standing, Stray};
 use crate::copies::{ARCHIVE, Copies, mirror_name};
 use crate::entry::{Entry, Mark, Slot, Taken};
 use crate::error::{Error, Result};
+use crate::evidence::{self, Evidence};
 use crate::label::{self, Label};
-use crate::layout::{self, Position};
+use crate::layout::{self, BACKUP_END, LOG, Position};
 use crate::log::Log;
+use crate::object::{self, is_taken};
 use crate::quorum::{MirrorSet, Needs};
 use crate::sources::Sources;
 use crate::waiting::{PATIENCE, within};
+
+pub const IS_BACKUP: &str = "it is a backup, and so may lack later ids. If most mirrors are whole, move it away, and run `tutti \
+                             ledger init --new-archive`. Otherwise run `tutti ledger restore`";
 
 /// How long a survey waits for the other mirrors once it has heard enough.
 #[derive(Clone, Copy)]
@@ -48,21 +53,26 @@ pub struct Shown {
     pub is_settled: bool,
     /// The last entry that a mirror tells a fresh check of. Its disk may have more, from a write that has not returned.
     pub announced: Option<Position>,
+    pub evidence: Vec<Evidence>,
+    /// Whether a backup has been copied into the archive's place.
+    pub is_backup: bool,
 }
 
 impl Shown {
     pub async fn of_store(copies: &Copies, store: &dyn Store, known: Option<Position>) -> Result<Shown> {
-        let (labelled, markers, loose) = try_join!(label::get(store), layout::markers(store), layout::loose(store))?;
-        Shown::read(store, labelled.of(copies.ledger()?)?, markers.last().copied().unwrap_or(0), loose, known).await
+        let (labelled, markers, names, is_backup) =
+            try_join!(label::get(store), layout::markers(store), store.list(LOG), is_taken(store, BACKUP_END))?;
+        let (label, era) = (labelled.of(copies.ledger()?)?, markers.last().copied().unwrap_or(0));
+        Ok(Shown { is_backup, ..Shown::read(store, label, era, &names, known).await? })
     }
 
     pub async fn of_mirror(link: &MirrorLink, known: Option<Position>) -> Result<Shown> {
-        let (head, loose) = try_join!(link.head(), layout::loose(link))?;
+        let (head, names) = try_join!(link.head(), link.list(LOG))?;
         let label = head.label.ok_or_else(|| Error::Unavailable("it has no label yet".into()))?;
         Ok(Shown {
             is_settled: head.is_settled,
             announced: head.last,
-            ..Shown::read(link, label, head.era, loose, known).await?
+            ..Shown::read(link, label, head.era, &names, known).await?
         })
     }
 
@@ -70,28 +80,49 @@ impl Shown {
         store: &dyn Store,
         label: Label,
         era: u64,
-        loose: BTreeSet<Position>,
+        names: &[String],
         known: Option<Position>,
     ) -> Result<Shown> {
+        let mut loose = BTreeSet::from_iter(names.iter().filter_map(|name| Position::of_name(name)));
         let (mut slots, mut damaged, mut foreign) = (Vec::<Slot>::new(), Vec::new(), None);
-        for &position in loose.iter().rev().take_while(|position| position.era >= label.era) {
+        for position in loose.clone().into_iter().rev().take_while(|position| position.era >= label.era) {
+            let is_known = known.is_some_and(|known| position <= known);
             match Slot::get(store, position).await? {
                 Taken::By { slot, .. } if slot.entry.ledger == label.ledger => slots.push(slot),
                 Taken::By { .. } => foreign = foreign.or(Some(position)),
+                Taken::Damaged if !is_known && is_misnamed(store, position).await? => drop(loose.remove(&position)),
                 Taken::Damaged => damaged.push(position),
                 Taken::Free => {}
             }
-            if known.is_some_and(|known| position <= known) || slots.last().is_some_and(|slot| slot.entry.attests) {
+            if is_known || slots.last().is_some_and(|slot| slot.entry.attests) {
                 break;
             }
         }
         let era = loose.last().map_or(0, |last| last.era).max(era).max(label.era);
-        Ok(Shown { label, era, loose, slots, damaged, foreign, is_settled: true, announced: None })
+        let (evidence, announced) = (evidence::read_among(store, names).await?, None);
+        Ok(Shown {
+            label,
+            era,
+            loose,
+            slots,
+            damaged,
+            foreign,
+            is_settled: true,
+            announced,
+            evidence,
+            is_backup: false,
+        })
     }
 
     pub fn has(&self, mark: Mark) -> bool {
         self.slots.iter().any(|slot| slot.entry.mark == mark)
     }
+}
+
+/// Whether the slot holds a sound entry of another position, as after a bad bit in a name. That hides no entry of this position.
+pub async fn is_misnamed(store: &dyn Store, position: Position) -> Result<bool, Fault> {
+    let slot = object::get(store, &position.name()).await?.readable().and_then(|it| Slot::decode(&it.payload));
+    Ok(slot.is_some_and(|slot| slot.entry.position() != position))
 }
 
 pub struct Survey {
@@ -147,7 +178,7 @@ impl Survey {
     /// Has the log take all that the copies attest, the entries that others have `heard` to be confirmed, and its own memory.
     pub async fn learn(&self, log: &Log, heard: &[Mark]) -> Result<()> {
         let (entries, ledger) = (self.entries(), self.shown().next().map(|shown| shown.label.ledger));
-        let remembered = log.remembered.lock().as_ref().filter(|it| Some(it.ledger) == ledger).map(|it| it.mark);
+        let remembered = log.open_evidence().into_iter().filter(|it| Some(it.ledger) == ledger).map(|it| it.mark);
         let attested = BTreeSet::from_iter(entries.iter().filter_map(|entry| entry.attested()));
         let told = heard.iter().copied().chain(remembered).filter(|mark| mark.position.era >= self.restored());
         for mark in attested.into_iter().rev().chain(told) {
@@ -181,7 +212,12 @@ impl Survey {
 
     /// Learns as [`Survey::learn`] does, and sorts out the entries that follow. A hole is a loss only if enough copies answered.
     pub async fn findings(&self, log: &Log, heard: &[Mark]) -> Result<Findings> {
-        let learned = self.learn(log, heard).await;
+        self.refuse_backup()?;
+        log.note(self.shown().flat_map(|shown| shown.evidence.clone()));
+        let mut learned = self.learn(log, heard).await;
+        if learned.is_ok() && log.chain().is_some_and(|chain| chain.position().era >= self.restored()) {
+            learned = log.check_evidence(&self.sources).await;
+        }
         let archive = self.archive.as_ref().map_err(Error::clone)?;
         let findings = match learned {
             Ok(()) => self.sort_out(log, archive).await,
@@ -192,6 +228,13 @@ impl Survey {
         match (findings, log.chain().map(|chain| chain.tip.needs).or(named)) {
             (Err(Error::Halted(_)), Some(needs)) if !is_heard(needs) => Err(self.too_few(needs)),
             (findings, _) => findings,
+        }
+    }
+
+    pub fn refuse_backup(&self) -> Result<()> {
+        match &self.archive {
+            Ok(archive) if archive.is_backup => Err(Error::Unavailable(IS_BACKUP.into()).of(ARCHIVE)),
+            _ => Ok(()),
         }
     }
 

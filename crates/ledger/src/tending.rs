@@ -14,10 +14,11 @@ use crate::copies::ARCHIVE;
 use crate::copying::{Check, Copying, Filled};
 
 use crate::error::{Error, Result};
-use crate::label::replace;
+use crate::label::{self, replace};
 use crate::layout::{self, LABEL, PACKS, Part, Position};
 use crate::node::Node;
 use crate::object::{self, Stored};
+use crate::survey::is_misnamed;
 use crate::waiting::{PATIENCE, Signal, thrice, within};
 
 const MIRROR: &str = "the mirror in --data-dir";
@@ -106,10 +107,15 @@ impl Tender {
         if !self.is_archive {
             within(PATIENCE, node.mirror.reread()).await?;
         }
+        // A copy from before the last restore may have another history's packs.
+        let is_unrestored = label::get(&*copying.target).await?.label().is_some_and(|it| it.era < chain.label().era);
         copying.heading().await?;
         let loose = layout::loose(&*copying.target).await?;
         copying.last_pack(Check::Names).await?;
-        if copying.seems_to_lack_packs().await? {
+        if is_unrestored && self.is_archive {
+            node.wants_search.set(true);
+        }
+        if is_unrestored || copying.seems_to_lack_packs().await? {
             self.has_fallen_behind.set(true);
         }
         let bodies = copying.bodies(Check::Names).await;
@@ -120,8 +126,13 @@ impl Tender {
         }
         // Something lies beyond the chain. Unless the leader is just writing it, only a survey can tell what.
         let latest = node.log.chain().map(|chain| chain.position().plus(1));
-        if self.is_archive && loose.last().copied() > latest {
-            node.wants_survey.set(true);
+        if let Some(&last) = loose.last().filter(|&&last| Some(last) > latest) {
+            if is_misnamed(&*copying.target, last).await? {
+                label::set_aside(&*copying.target, &last.name(), None).await?;
+                copying.target.delete(&last.name()).await?;
+            } else if self.is_archive {
+                node.wants_survey.set(true);
+            }
         }
         if node.halt().is_none() {
             copying.free_slots(&loose).await?;
@@ -135,15 +146,20 @@ impl Tender {
 
     /// The older packs, and the contents of the loose entries.
     async fn keep_older(&self) {
-        let periods = self.node.options.periods;
+        // The last restore since which the copy's packs have been compared by their hashes.
+        let (periods, mut compared) = (self.node.options.periods, 0);
         loop {
             // Whatever a start or a takeover has to read goes first.
             self.node.log.until(|_| true).await;
             sleep(periods.probe).await;
             self.node.log.reader.cache.until_idle().await;
-            self.has_fallen_behind.set(false);
+            let is_behind = self.has_fallen_behind.change(std::mem::take);
             let chain = self.node.log.until(|_| true).await;
-            let result = self.copy_older(&chain).await;
+            let mut result = self.copy_older(&chain).await;
+            if result.is_ok() && (is_behind || compared != chain.label().era) {
+                result = self.copying(&chain).replace_rival_packs().await;
+                compared = if result.is_ok() { chain.label().era } else { 0 };
+            }
             self.report(if self.is_archive { "archive's packs" } else { "mirror's packs" }, &result);
             let pause = if result.is_ok() { periods.tend_packs } else { periods.tend };
             let _ = timeout(pause, self.has_fallen_behind.until(|&is| is)).await;

@@ -10,8 +10,8 @@ use tutti_records::{Earlier, Edit, UploadId, apply, decide};
 use crate::append::Overtaken;
 use crate::chain::Chain;
 use crate::error::Result;
-use crate::following::MARK_PATIENCE;
 use crate::object::encode;
+use crate::recalling::MARK_PATIENCE;
 use crate::tenure::{Answer, Tenure};
 use crate::waiting::RETRY_PAUSE;
 

@@ -142,7 +142,7 @@ impl State {
         earlier.key(queue, idempotency_key).filter(|&(id, _)| !self.is_lost(earlier, queue, id))
     }
 
-    fn is_lost(&self, earlier: &Earlier, queue: &str, id: BatchId) -> bool {
+    pub(crate) fn is_lost(&self, earlier: &Earlier, queue: &str, id: BatchId) -> bool {
         self.outcome(earlier, queue, id).is_some_and(|outcome| outcome.is_lost())
     }
 }

@@ -188,6 +188,7 @@ impl Edit {
     pub fn may_be_salvaged(&self) -> bool {
         matches!(self, Edit::Revoke(_))
             || self.proof().is_some()
+            || self.cancels().is_some()
             || self.key().is_some()
             || self.verifying_keys().is_some()
     }

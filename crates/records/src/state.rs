@@ -132,6 +132,13 @@ impl State {
         of_sets.map(|set| &set.verifying_key[..]).chain(others.map(|key| &key[..]))
     }
 
+    /// Whether the queue has this verifying key for good. A set that no batch has used can still be removed without a trace.
+    pub(crate) fn keeps_verifying_key(&self, queue: &str, key: &[u8]) -> bool {
+        let mut sets = self.queue(queue).into_iter().flat_map(|record| &record.sets.all);
+        sets.any(|set| set.first_id.is_some() && set.verifying_key == key)
+            || self.queues.get(queue).is_some_and(|queue| queue.verifying_keys.contains(key))
+    }
+
     /// The record of a batch that waits.
     pub fn batch(&self, queue: &str, id: BatchId) -> Option<&Batch> {
         self.queues.get(queue)?.waiting.get(&id).map(|(batch, _)| batch)
@@ -223,6 +230,9 @@ impl State {
         for earlier in earlier {
             if ends.contains(&earlier.start) {
                 ends = BTreeSet::from([earlier.end]);
+            } else if earlier.rewinds {
+                // The chain will end at one place or another, as that batch is proven or fails.
+                return true;
             }
         }
         !ends.contains(&link.start)

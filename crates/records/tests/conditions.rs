@@ -98,5 +98,5 @@ fn a_waiting_batch_may_rewind_only_if_it_asked_to_and_leaves_the_chains_end() {
     let may_rewind = |log: &Log| [2, 3, 4, 5].map(|id| log.state.may_rewind(QUEUE, id));
     assert_eq!(may_rewind(&log), [false, false, false, true]);
     log.cancel(QUEUE, 2).unwrap();
-    assert_eq!(may_rewind(&log), [false, true, false, false]);
+    assert_eq!(may_rewind(&log), [false, true, false, true], "5 abandons the proof of 3");
 }

@@ -194,6 +194,20 @@ fn proofs_revocations_and_keys_return_and_nothing_else_does() {
 }
 
 #[test]
+fn the_key_of_a_proof_that_was_found_outlasts_the_removal_of_its_set() {
+    let mut log = Log::new();
+    let change = |log: &mut Log, change| log.change(QUEUE, QueueChange::Keys(change)).unwrap();
+    change(&mut log, KeyChange::Add(keys("new")));
+    let mut lost = log.clone();
+    change(&mut lost, KeyChange::Switch("new".into()));
+    lost.save_and_prove(NewBatch { key_set: 1, ..batch(1) });
+    log.restore(100, &[(QUEUE, 1)], &[]);
+    log.salvage(&lost);
+    change(&mut log, KeyChange::Remove("new".into()));
+    assert!(log.state.verifying_keys(QUEUE).any(|key| key == b"new"));
+}
+
+#[test]
 fn a_proof_is_found_only_for_an_id_that_shows_as_lost() {
     let mut log = Log::new();
     (1..=3).for_each(|job| _ = log.save(batch(job)));

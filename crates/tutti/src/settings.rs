@@ -104,7 +104,7 @@ fn alternatives(command: &str, flag: &str) -> &'static [&'static str] {
         ("export-verifier", "keys" | "queue") => &["key"],
         // A trial in a scratch archive must not write to the mirrors that the settings name.
         ("restore" | "fork", "archive" | "members") => &["coordinators", "data-dir"],
-        ("status" | "repair" | "mirrors" | "backup" | "restore", "data-dir") => &["coordinators"],
+        ("status" | "mend" | "repair" | "mirrors" | "backup" | "restore" | "fork", "data-dir") => &["coordinators"],
         (_, "dir") => &["url", "ledger-id", "keys", "credentials"],
         (_, "token-file") => &["token"],
         _ => &[],
@@ -195,11 +195,18 @@ impl<'a> Call<'a> {
                 && weak.get_long() == Some("keys")
                 && !self.has_url()
         };
+        // A plain `init` only looks in --data-dir for an earlier version's ledger, and counts the coordinators all the same.
+        let names_mirrors = || {
+            let is_given = |id| self.line.value_source(id) == Some(ValueSource::CommandLine);
+            (name, flag, weak.get_long()) == ("init", "data-dir", Some("coordinators"))
+                && is_given("data_dir")
+                && is_given("new_archive")
+        };
         self.source(strong) > self.source(weak)
             && !self.is_the_members(strong)
             && !self.lists_nodes(strong)
             && !self.is_switched_off(strong)
-            && (is_listed || is_wrong_queues() || conflicts(strong, weak) || conflicts(weak, strong))
+            && (is_listed || is_wrong_queues() || names_mirrors() || conflicts(strong, weak) || conflicts(weak, strong))
     }
 
     /// Whether a flag that takes no value is set to `false`, which chooses no alternative.

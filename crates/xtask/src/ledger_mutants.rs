@@ -157,7 +157,7 @@ const MUTATIONS: &[Mutation] = &[
     change(
         "RestoreKeepsEra",
         RESTORE,
-        "wishes.now_ms.max(reading.era + 1)",
+        "wishes.now_ms.max(reading.all.era + 1)",
         "if $on { kept.position().era } else { $code }",
     ),
     change(
@@ -167,7 +167,7 @@ const MUTATIONS: &[Mutation] = &[
         "if $on { self.kept.position().plus(1) } else { $code }",
     ),
     change("GapSkipsNoIds", RESTORE, ".chain(left.ids.iter()).chain(wishes.last_ids.iter())", "$code.filter(|_| !$on)"),
-    change("FoundTakesUnproven", "ledger/src/salvage.rs", "confirmed.contains(&entry.mark)", "$on || $code"),
+    change("FoundTakesUnproven", "ledger/src/abandoned.rs", "is_confirmed.contains(&entry.mark)", "$on || $code"),
     change("FoundTakesAnyId", SALVAGE, "id > restore.last_ids.get(queue)", "!$on && $code"),
     change("FoundTakesAnyId", SALVAGE, "is_lost && is_same_batch", "$code || $on && known != batch"),
     change(

@@ -16,31 +16,34 @@ use crate::error::{Error, Result};
 use crate::layout::{CHAIN, SET_ASIDE};
 use crate::log::Log;
 use crate::object::{self, Opened, Stored};
+use crate::quorum::MIRRORS_MAX;
 
 const READS_AT_ONCE: usize = 32;
 
-/// Gives the archive, and each mirror that answers, all that it lacks or has damaged.
+/// Gives the archive, and each mirror, all that it lacks or has damaged. A copy that fails holds up no other.
 pub async fn mend(copies: &Copies) -> Result<()> {
-    let copies = for_writing(copies).await?;
+    let (named, copies) = (copies.numbers(), for_writing(copies).await?);
     let mirrors = copies.mirrors.iter().map(|link| (mirror_name(link.number), link.store()));
     let (log, mut result) = (Log::new(copies.sources(), None), Ok(()));
     for (name, store) in [(ARCHIVE.into(), copies.archive.clone())].into_iter().chain(mirrors) {
         let mending = async {
             let target = Arc::new(Sifted::of(store, |it| !it.was_mended).await?);
             let (survey, chain) = attested(&copies, &log).await?;
+            survey.refuse_backup()?;
             let copying = Copying::new(&chain, &survey.sources, target);
             copying.heading().await?;
             rewrite_set_aside(&*copying.target).await?;
             copying.last_pack(Check::Contents).await?;
-            // A body that no copy gives may just have got its outcome. The status tells.
-            match copying.everything(Check::Names).await? {
-                Err(Error::BodyLost { .. }) => Ok(()),
-                bodies => bodies,
-            }
+            let _bodies = copying.everything(Check::Names).await?;
+            copying.replace_rival_packs().await?;
+            copying.surviving_bodies().await
         };
         result = result.and(mending.await.map_err(|error: Error| error.of(&name)));
     }
-    result
+    let silent = (0..MIRRORS_MAX).find(|&number| named.has(number) && !copies.numbers().has(number));
+    let unmended =
+        |number| Error::Unavailable("it does not answer, and was not mended".into()).of(&mirror_name(number));
+    result.and(silent.map(unmended).map_or(Ok(()), Err))
 }
 
 /// No copy can mend what was set aside. Members would count such an object as lacking for ever, unless it is written again.

@@ -6,13 +6,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use tutti_records::{BodyRef, Edit, LastIds, LedgerId, Restore, Seed, UploadId};
+use tokio::time::{Instant, sleep};
+use tutti_records::{BatchId, BodyRef, Edit, LastIds, LedgerId, Restore, Seed, UploadId};
 use tutti_store::{BODIES, Store};
 
 use super::reach::{confirmed, identify, label};
 use crate::body::{CHUNK_BYTES, CHUNKS_AT_ONCE, Seal};
+use crate::calls::Head;
 use crate::chain::{Chain, Tip};
-use crate::copies::{ARCHIVE, Copies, mirror_name};
+use crate::copies::{ARCHIVE, Copies, ROLL_CALL_PATIENCE, mirror_name};
 use crate::copying::{Bounded, Check, Copying};
 use crate::entry::{Entry, Slot};
 use crate::error::{Error, Result};
@@ -24,6 +26,7 @@ use crate::pack::Pack;
 use crate::sources::Sources;
 use crate::survey::{Grace, Survey};
 use crate::view::View;
+use crate::waiting::{PATIENCE, RETRY_PAUSE};
 
 /// An import's entry takes no more edits once it is this large. A read of one old outcome reads its whole pack.
 const ENTRY_BYTES: usize = 16 << 10;
@@ -36,6 +39,7 @@ pub async fn init(copies: &Copies, ledger: LedgerId, mirrors: u8, last_ids: Opti
     if label(&*copies.archive).await.map_err(|error| error.of(ARCHIVE))?.is_some() {
         return Ok(false);
     }
+    last_ids.iter().try_for_each(refuse_last_ids)?;
     let founded = async {
         let ledger = claim_id(copies, ledger, mirrors).await?;
         let mut founder = Founder::begin(copies, Edit::Start { ledger, mirrors, old_slot: None }).await?;
@@ -68,6 +72,11 @@ pub(super) fn refuse_count(mirrors: u8) -> Result<()> {
     [1, 3, 5].contains(&mirrors).then_some(()).ok_or_else(refusal)
 }
 
+pub(super) fn refuse_last_ids(last_ids: &LastIds) -> Result<()> {
+    let refusal = || Error::Refused("that --last-id leaves no id to give out".into());
+    last_ids.iter().all(|(_, id)| id < BatchId::MAX).then_some(()).ok_or_else(refusal)
+}
+
 /// Fills an archive that has no sound label from most mirrors, and returns the last entry that it got.
 pub async fn new_archive(copies: &Copies) -> Result<Position> {
     let labelled =
@@ -96,8 +105,9 @@ pub async fn new_archive(copies: &Copies) -> Result<Position> {
     if label::owner_of_entries(&*copying.target).await?.is_some_and(|owner| owner != label.ledger) {
         return Err(Error::Refused("the archive holds entries of another ledger; give an empty place".into()));
     }
-    // The next bidder adds the entries that are not attested yet, and the leader any body that is missing.
-    let _bodies = copying.everything(Check::Contents).await.map_err(|error| error.of(ARCHIVE))?;
+    // The next bidder adds the entries that are not attested yet.
+    let fill = async { copying.everything(Check::Contents).await.map(drop).and(copying.surviving_bodies().await) };
+    fill.await.map_err(|error| error.of(ARCHIVE))?;
     let object = Label { era: survey.restored(), ..label }.object();
     match labelled {
         Labelled::Damaged => label::replace(&*copying.target, LABEL, object).await?,
@@ -237,15 +247,7 @@ impl Founded {
 
 /// Refuses copies that hold a ledger, or what is left of one that has been in use.
 pub(super) async fn refuse_used(copies: &Copies) -> Result<()> {
-    let refill = "If its archive is lost for good, run `tutti ledger init --new-archive`";
-    for (number, head) in copies.roll_call().await {
-        if head.is_ok_and(|head| head.label.is_some() || head.last.is_some()) {
-            let mirror = mirror_name(number);
-            return Err(Error::Refused(format!(
-                "{mirror} holds a ledger, so no new one is made. Check the archive's place. {refill}"
-            )));
-        }
-    }
+    refuse_used_mirrors(copies).await?;
     let archive = Bounded(copies.archive.clone());
     if label(&archive).await.map_err(|error| error.of(ARCHIVE))?.is_some() {
         return Err(Error::Refused("the archive holds a ledger already".into()));
@@ -256,6 +258,29 @@ pub(super) async fn refuse_used(copies: &Copies) -> Result<()> {
         return Err(Error::Refused(format!("the archive has lost its label, but holds a ledger. {advice}")));
     }
     Ok(())
+}
+
+/// A new cluster's coordinators may all be started later, and then each call is turned away at once. Any other silence may hide a
+/// ledger, unless it is that of a coordinator which is just starting.
+async fn refuse_used_mirrors(copies: &Copies) -> Result<()> {
+    let began = Instant::now();
+    loop {
+        let (asked, heads) = (Instant::now(), copies.roll_call().await);
+        let is_used = |head: &Head| head.label.is_some() || head.last.is_some();
+        if let Some((number, _)) = heads.iter().find(|(_, head)| head.as_ref().is_ok_and(is_used)) {
+            return Err(Error::Refused(format!(
+                "{} holds a ledger, so no new one is made. Check the archive's place. If its archive is lost for good, run \
+                 `tutti ledger init --new-archive`",
+                mirror_name(*number)
+            )));
+        }
+        let runs_none = heads.iter().all(|(_, head)| head.is_err()) && asked.elapsed() < ROLL_CALL_PATIENCE;
+        match copies.require(copies.numbers(), &heads) {
+            Err(_) if runs_none => return Ok(()),
+            Err(_) if began.elapsed() < PATIENCE => sleep(RETRY_PAUSE).await,
+            result => return result,
+        }
+    }
 }
 
 /// Whether the copy shows more than an interrupted `init`, import or fork leaves.

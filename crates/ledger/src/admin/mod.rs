@@ -9,6 +9,7 @@ mod repair;
 mod restore;
 mod salvage;
 mod status;
+mod strict;
 
 pub use backup::{backup, check, follow};
 pub use damage::mend;

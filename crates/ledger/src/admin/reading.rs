@@ -1,108 +1,190 @@
 //! What all the copies and backups hold between them, and which chain a restore keeps.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
-use tutti_records::{BatchId, Edit, LastIds, LedgerId, QueueName};
-use tutti_store::Store;
+use tutti_records::{Edit, LastIds, LedgerId};
+use tutti_store::{Fault, Store};
 
-use super::init::refuse_used;
 use super::reach::agree;
+use super::strict::Strict;
 use crate::abandoned::Pool;
 use crate::chain::Chain;
 use crate::copies::{ARCHIVE, Copies, mirror_name};
 use crate::copying::Bounded;
-use crate::entry::{Entry, Mark};
+use crate::entry::{Entry, Mark, Slot};
 use crate::error::{Error, Result};
+use crate::evidence::{self, Evidence};
+use crate::indexes::Indexes;
 use crate::label::{self, Label};
 use crate::layout::{self, Position};
 use crate::quorum::MirrorSet;
 use crate::sources::Sources;
 
-/// All that the copies hold.
+const BEGIN_ANEW: &str = "give a backup with --from, or begin anew with `tutti ledger init --last-id`";
+
+/// What some copies or backups hold.
+#[derive(Clone, Default)]
+pub struct Gathered {
+    pub pool: Pool,
+    /// The highest era that any of them names.
+    pub era: u64,
+    /// Each one's name, and its last entry.
+    pub ends: Vec<(String, Option<Position>)>,
+    evidence: Vec<Evidence>,
+    labels: Vec<(String, Label)>,
+    stores: Vec<Arc<dyn Store>>,
+}
+
+/// All that the copies and the backups hold.
 pub struct Reading {
     /// The mirrors that answered.
     pub copies: Copies,
     pub sources: Arc<Sources>,
-    /// The highest era that any copy names.
-    pub era: u64,
+    pub all: Gathered,
     ledger: LedgerId,
-    pool: Pool,
-    holders: BTreeMap<Mark, MirrorSet>,
+    confirmed: BTreeSet<Mark>,
+    archived: Vec<Mark>,
 }
 
-/// What the entries that are off the kept chain show.
-#[derive(Default)]
-pub struct LeftBehind {
-    pub entries: usize,
-    pub ids: LastIds,
-    pub attested_ids: LastIds,
-    pub epoch: u64,
-    /// Batches that were cancelled, or failed, or whose proof may have another seed.
-    pub doomed: BTreeSet<(QueueName, BatchId)>,
+/// A whole chain that a restore may keep.
+struct Candidate {
+    chain: Arc<Chain>,
+    /// A longer one, of whose end the copies cannot tell whether it was confirmed.
+    undecided: Option<Arc<Chain>>,
+}
+
+/// Whether a restore keeps an entry that nothing shows to be confirmed. The worst comes last.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+enum Verdict {
+    Keep,
+    Ask,
+    Drop,
+}
+
+impl Gathered {
+    pub async fn of_backups(from: &[Arc<dyn Store>], copies: &Copies) -> Result<Gathered> {
+        let mut all = Gathered::default();
+        for (store, nth) in from.iter().zip(1..) {
+            all.add(format!("backup {nth}"), None, store.clone(), copies).await?;
+            if all.labels.len() < nth {
+                return Err(Error::Refused(format!("backup {nth} holds no ledger; check --from")));
+            }
+        }
+        Ok(all)
+    }
+
+    /// Returns the entries that the copy has in their slots.
+    async fn add(
+        &mut self,
+        name: String,
+        mirror: Option<u8>,
+        store: Arc<dyn Store>,
+        copies: &Copies,
+    ) -> Result<Vec<Mark>> {
+        let store = Bounded(store);
+        let store: Arc<dyn Store> =
+            if copies.has_lost_mirrors { Arc::new(store) } else { Arc::new(Strict { store, name: name.clone() }) };
+        let read = async {
+            let label = match label::get(&*store).await?.label() {
+                Some(label) => Some(label),
+                None => label::owner_of_entries(&*store).await?.map(|ledger| Label { ledger, era: 0 }),
+            };
+            let (markers, evidence) = (layout::markers(&*store).await?, evidence::read(&*store).await?);
+            Ok::<_, Error>((label, markers, evidence, self.pool.add(&store, mirror, |_| true).await?))
+        };
+        let (label, markers, evidence, held) = read.await.map_err(|error| error.of(&name))?;
+        let marks = self.pool.entries.keys().chain(&self.pool.vouched).chain(evidence.iter().map(|it| &it.mark));
+        let positions = marks.map(|mark| mark.position);
+        let eras = positions.chain(self.pool.packs.keys().copied()).map(|position| position.era);
+        self.era = eras.chain(markers).chain(label.map(|it| it.era)).fold(self.era, u64::max);
+        self.labels.extend(label.map(|label| (name.clone(), label)));
+        self.ends.push((name, held.last().map(|mark| mark.position)));
+        self.evidence.extend(evidence);
+        self.stores.push(store);
+        Ok(held)
+    }
+
+    /// The ids that the stored evidence shows to have been given out.
+    pub fn evident_ids(&self) -> LastIds {
+        self.evidence.iter().flat_map(|evidence| evidence.last_ids.iter()).collect()
+    }
 }
 
 impl Reading {
-    pub async fn of(copies: &Copies, from: &[Arc<dyn Store>], is_fork: bool) -> Result<Reading> {
-        let mut named =
-            Vec::from_iter(from.iter().zip(1..).map(|(store, nth)| (format!("backup {nth}"), None, store.clone())));
-        if is_fork {
-            refuse_used(copies).await?;
-        } else {
+    /// Adds the copies to the backups. A fork reads no copy.
+    pub async fn of(copies: &Copies, backups: &Gathered, is_fork: bool) -> Result<Reading> {
+        let (mut all, mut read, mut archived) = (backups.clone(), MirrorSet::default(), Vec::new());
+        if !is_fork {
             let heads = copies.roll_call().await;
-            let links = copies.mirrors.iter().zip(heads).filter(|(_, (_, head))| head.is_ok());
-            let mirrors = links.map(|(link, _)| (mirror_name(link.number), Some(link.number), link.store()));
-            named.extend(mirrors.chain([(ARCHIVE.into(), None, copies.archive.clone())]));
-        }
-        let (mut labels, mut pool, mut holders, mut era) =
-            (Vec::new(), Pool::default(), BTreeMap::<_, MirrorSet>::new(), 0);
-        for (index, (name, mirror, store)) in named.iter().enumerate() {
-            let store: Arc<dyn Store> = Arc::new(Bounded(store.clone()));
-            let read = async {
-                let label = match label::get(&*store).await?.label() {
-                    Some(label) => Some(label),
-                    None => label::owner_of_entries(&*store).await?.map(|ledger| Label { ledger, era: 0 }),
-                };
-                Ok::<_, Error>((label, layout::markers(&*store).await?, pool.add(&store, |_| true).await?))
-            };
-            let (label, markers, held) = read.await.map_err(|error| error.of(name))?;
-            if label.is_none() && index < from.len() {
-                return Err(Error::Refused(format!("{name} holds no ledger; check --from")));
+            copies.require(copies.numbers(), &heads)?;
+            read = heads.iter().filter(|(_, head)| head.is_ok()).map(|&(number, _)| number).collect();
+            for link in &copies.only(read).mirrors {
+                all.add(mirror_name(link.number), Some(link.number), link.store(), copies).await?;
             }
-            labels.extend(label.map(|label| (name.clone(), label)));
-            era = held
-                .iter()
-                .map(|mark| mark.position.era)
-                .chain(markers)
-                .chain(label.map(|it| it.era))
-                .fold(era, u64::max);
-            for mark in held {
-                let holders = holders.entry(mark).or_default();
-                *holders = holders.with(mirror.iter().copied().collect());
-            }
+            archived = all.add(ARCHIVE.into(), None, copies.archive.clone(), copies).await?;
         }
-        let nothing =
-            "no copy holds a ledger; give a backup with --from, or begin anew with `tutti ledger init --last-id`";
-        let label = agree(&labels)?.ok_or_else(|| Error::Refused(nothing.into()))?;
-        let read = MirrorSet::from_iter(named.iter().filter_map(|(_, mirror, _)| *mirror));
-        let sources = Sources::new(named.into_iter().map(|(.., store)| store).collect(), copies.pack_entries);
-        let copies = copies.only(read).of_ledger(label.ledger).answering(label).await;
-        let era = pool.packs.keys().map(|first| first.era).fold(era, u64::max);
-        Ok(Reading { copies, sources, era, ledger: label.ledger, pool, holders })
+        let label =
+            agree(&all.labels)?.ok_or_else(|| Error::Refused(format!("no copy holds a ledger; {BEGIN_ANEW}")))?;
+        let (sources, confirmed) = (Sources::new(all.stores.clone(), copies.pack_entries), all.pool.confirmed());
+        let copies = copies.only(read).of_ledger(label.ledger).with_stand_ins(label);
+        Ok(Reading { copies, sources, all, ledger: label.ledger, confirmed, archived })
     }
 
-    /// The longest whole chain of the highest era, as far as it is known to have been confirmed.
-    pub async fn choose(&self, at: Option<&str>) -> Result<Arc<Chain>> {
-        let (confirmed, pack_entries) = (self.pool.confirmed(), self.copies.pack_entries);
-        let read = Vec::from_iter(self.pool.entries.values().cloned());
-        let pack_ends = self.pool.packs.keys().map(|first| first.plus(pack_entries - 1));
-        let positions = BTreeSet::from_iter(self.pool.entries.keys().map(|mark| mark.position).chain(pack_ends));
-        let (mut holes, mut lost_packs) = (BTreeSet::new(), Vec::new());
-        for position in positions.into_iter().rev() {
+    /// The chain to keep, and any longer one that an earlier restore has passed over. With `is_proving`, the operator has said
+    /// that nobody cancelled a waiting batch.
+    pub async fn choose(&self, at: Option<&str>, is_proving: bool) -> Result<(Arc<Chain>, Option<Arc<Chain>>)> {
+        let why = || at.map_or("no copy has a whole chain".into(), |at| format!("no whole chain ends at {at}"));
+        let found = self.longest(Position::default()..Position::start_of(u64::MAX), at, is_proving).await?;
+        let mut kept = found.ok_or_else(|| Error::Refused(format!("{}; {BEGIN_ANEW}", why())))?;
+        if at.is_some() {
+            return Ok((kept.chain, None));
+        }
+        // A restore after which nothing was saved stands in no longer log's way.
+        let (latest, mut passed_over) = (kept.chain.clone(), None);
+        for era in latest.state().restores().iter().rev().map(|restore| restore.era) {
+            let Some(&parent) = latest.tip.closed.iter().rfind(|last| last.position.era < era) else { break };
+            let longer = self.longest(parent.position.plus(1)..Position::start_of(era), None, is_proving).await?;
+            match longer {
+                Some(it) if self.is_idle_since(era) && self.sources.is_on(&it.chain, parent).await? => kept = it,
+                None if self.is_idle_since(era) => continue,
+                longer => passed_over = longer.map(|it| it.chain),
+            }
+            break;
+        }
+        // A restore's era is a time, and a clock may be wrong. So of two restores that know nothing of each other, either may be later.
+        if let Some(other) = passed_over.as_ref().filter(|other| {
+            !latest.state().last_ids().covers(&other.state().last_ids())
+                && other.state().restores().iter().any(|restore| !latest.state().restores().contains(restore))
+        }) {
+            return Err(two_histories(&latest, other.head(), Some(other)));
+        }
+        self.refuse_conflict(&kept.chain).await?;
+        if let Some(longer) = kept.undecided.filter(|longer| longer.has(kept.chain.head()) == Some(true)) {
+            return Err(Error::Refused(format!(
+                "too few copies are left to tell whether clients heard of the entry {}. Bring back another copy. Or keep that \
+                 entry with --at {} if its client had its answer, and otherwise give it up with --at {}",
+                describe(&longer),
+                longer.head(),
+                kept.chain.head()
+            )));
+        }
+        Ok((kept.chain, passed_over))
+    }
+
+    /// The whole chain that ends latest within this range, of those that may be kept.
+    async fn longest(&self, range: Range<Position>, at: Option<&str>, is_proving: bool) -> Result<Option<Candidate>> {
+        let (pool, pack_entries) = (&self.all.pool, self.copies.pack_entries);
+        let read = Vec::from_iter(pool.entries.values().cloned());
+        let pack_ends = pool.packs.keys().map(|first| first.plus(pack_entries - 1));
+        let positions = BTreeSet::from_iter(pool.entries.keys().map(|mark| mark.position).chain(pack_ends));
+        let (mut holes, mut lost_packs, mut undecided) = (BTreeSet::new(), Vec::new(), None);
+        for position in positions.into_iter().rev().filter(|position| range.contains(position)) {
             let mut marks = Vec::from_iter(self.marks_at(position));
             let mut packed = None;
             if position.ends_a_pack(pack_entries) {
-                packed = self.pool.pack(position.pack(pack_entries)).await?.last().map(|entry| entry.mark);
+                packed = pool.pack(position.pack(pack_entries)).await?.last().map(|entry| entry.mark);
             }
             marks.extend(packed);
             for mark in marks.into_iter().filter(|mark| at.is_none_or(|at| mark.to_string() == at)) {
@@ -113,33 +195,35 @@ impl Reading {
                     Ok(chain)
                         if chain.state().ledger() != self.ledger
                             || self.lacks_pack(&chain, &mut lost_packs).await? => {}
-                    Ok(chain) if at.is_some() => return Ok(chain),
-                    Ok(chain) if Some(mark) == packed || self.may_keep(&chain, &confirmed) => {
-                        return self.refuse_conflict(&chain, &confirmed).await.map(|()| chain);
+                    Ok(chain) if at.is_some() || Some(mark) == packed => {
+                        return Ok(Some(Candidate { chain, undecided }));
                     }
-                    Ok(_) => {}
+                    Ok(chain) => match self.judge(&chain, is_proving) {
+                        Verdict::Keep => return Ok(Some(Candidate { chain, undecided })),
+                        Verdict::Ask => undecided = undecided.or(Some(chain)),
+                        Verdict::Drop => {}
+                    },
                     Err(hole) if hole.miss.silence.is_some() => return Err(hole.into()),
                     Err(hole) => holes
                         .extend(self.ancestors(mark).chain([hole.mark]).filter(|it| it.position >= hole.mark.position)),
                 }
             }
         }
-        let why = at.map_or("no copy has a whole chain".into(), |at| format!("no whole chain ends at {at}"));
-        Err(Error::Refused(format!(
-            "{why}; give a backup with --from, or begin anew with `tutti ledger init --last-id`"
-        )))
+        Ok(None)
     }
 
     /// Whether the chain has a hole beneath its last state, as that of a mirror has which was still catching up. `known` has the
     /// holes that have been found so far.
     async fn lacks_pack(&self, chain: &Chain, known: &mut Vec<Position>) -> Result<bool> {
-        let mut next = chain.base_mark();
-        if known.iter().any(|&hole| chain.passes(hole) && next.is_some_and(|base| hole <= base.position)) {
+        let base = chain.base_mark();
+        if known.iter().any(|&hole| chain.passes(hole) && base.is_some_and(|base| hole <= base.position)) {
             return Ok(true);
         }
-        while let Some(last) = next {
-            match self.sources.index_ending_in(last).await {
-                Ok(index) => next = index.parent,
+        let mut indexes = Indexes::new(&self.sources, base, Position::default());
+        loop {
+            match indexes.next().await {
+                Ok(Some(_)) => {}
+                Ok(None) => return Ok(false),
                 Err(hole) if hole.miss.silence.is_some() => return Err(hole.into()),
                 Err(hole) => {
                     known.push(hole.mark.position);
@@ -147,82 +231,111 @@ impl Reading {
                 }
             }
         }
-        Ok(false)
     }
 
     fn marks_at(&self, position: Position) -> impl Iterator<Item = Mark> {
         let (first, last) = (Mark { position, hash: [0; 32] }, Mark { position, hash: [0xff; 32] });
-        self.pool.entries.range(first..=last).map(|(&mark, _)| mark)
+        self.all.pool.entries.range(first..=last).map(|(&mark, _)| mark)
     }
 
     /// The entry, and those before it as far as the pool shows them.
     fn ancestors(&self, mark: Mark) -> impl Iterator<Item = Mark> {
-        std::iter::successors(Some(mark), |mark| self.pool.entries.get(mark)?.parent)
+        std::iter::successors(Some(mark), |mark| self.all.pool.entries.get(mark)?.parent)
     }
 
-    /// An entry that may never have been confirmed may be a loser, whose ids clients know as other batches'. So such an entry is
-    /// kept only if it tells clients nothing, and no confirmed entry has its slot.
-    fn may_keep(&self, chain: &Chain, confirmed: &BTreeSet<Mark>) -> bool {
-        let is_confirmed = |mark: &Mark| {
-            confirmed.contains(mark) || chain.tip.needs.is_met_by(self.holders.get(mark).copied().unwrap_or_default())
+    /// An entry that may never have been confirmed may be a loser, whose ids clients know as other batches'.
+    fn judge(&self, chain: &Chain, is_proving: bool) -> Verdict {
+        let holders = |mark: Mark| self.all.pool.holders.get(&mark).copied().unwrap_or_default();
+        let is_confirmed = |mark: Mark| self.confirmed.contains(&mark) || chain.tip.needs.is_met_by(holders(mark));
+        let tells_nothing = |edit: &Edit| {
+            matches!(edit, Edit::Note | Edit::Term { .. } | Edit::Gap(_) | Edit::Start { .. } | Edit::Drop { .. })
         };
-        let tells_nothing =
-            |edit: &Edit| matches!(edit, Edit::Note | Edit::Term { .. } | Edit::Gap(_) | Edit::Start { .. });
-        let mut unconfirmed = chain.entries.iter().rev().take_while(|entry| !is_confirmed(&entry.mark));
-        unconfirmed.all(|entry| {
-            entry.edits().iter().all(tells_nothing)
-                && !self.marks_at(entry.position()).any(|rival| is_confirmed(&rival))
-        })
+        let verdict = |entry: &Arc<Entry>| {
+            let (position, edits) = (entry.position(), entry.edits());
+            let is_rival = |other: &Mark| {
+                (other.position == position || other.position.era > position.era) && chain.has(*other) != Some(true)
+            };
+            // A takeover would keep the archive's entry, and a batch that nobody cancelled would get the same proof again.
+            let is_safe = self.archived.contains(&entry.mark)
+                || is_proving && edits.iter().all(|edit| tells_nothing(edit) || edit.proof().is_some());
+            if self.marks_at(position).any(is_confirmed) {
+                Verdict::Drop
+            } else if edits.iter().all(tells_nothing) || is_safe && !self.all.pool.entries.keys().any(is_rival) {
+                Verdict::Keep
+            } else if holders(entry.mark).len() > 0 {
+                Verdict::Ask
+            } else {
+                Verdict::Drop
+            }
+        };
+        let unconfirmed = chain.entries.iter().rev().take_while(|entry| !is_confirmed(entry.mark));
+        unconfirmed.map(verdict).max().unwrap_or(Verdict::Keep)
     }
 
-    async fn refuse_conflict(&self, chain: &Chain, confirmed: &BTreeSet<Mark>) -> Result<()> {
-        let beneath =
-            confirmed.iter().filter(|mark| mark.position <= chain.position() && mark.position.era >= chain.label().era);
-        let foreign = self.pool.entries.values().filter(|entry| entry.ledger != self.ledger);
+    /// Whether the entries from this era on hold only what a leader writes by itself after a restore.
+    fn is_idle_since(&self, era: u64) -> bool {
+        use Edit::*;
+        let is_idle = |edit: &Edit| {
+            matches!(
+                edit,
+                Note | Term { .. } | Gap(_) | Drop { .. } | Found { .. } | Key { .. } | VerifyingKey { .. } | Revoke(_)
+            )
+        };
+        let mut since = self.all.pool.entries.values().filter(|entry| entry.position().era >= era);
+        self.all.pool.packs.keys().all(|first| first.era < era) && since.all(|entry| entry.edits().iter().all(is_idle))
+    }
+
+    async fn refuse_conflict(&self, chain: &Chain) -> Result<()> {
+        let entries = &self.all.pool.entries;
+        let is_beneath = |mark: &&Mark| mark.position <= chain.position() && mark.position.era >= chain.label().era;
+        let foreign = entries.values().filter(|entry| entry.ledger != self.ledger);
         let mut checked = BTreeSet::from_iter(foreign.filter_map(|entry| entry.parent));
-        for &mark in beneath.rev() {
+        for &mark in self.confirmed.iter().filter(is_beneath).rev() {
             if !checked.contains(&mark) && !self.sources.is_on(chain, mark).await? {
-                return Err(Error::Refused(format!(
-                    "the copies hold two histories that were both confirmed. Choose one with --at {} or --at {mark}",
-                    chain.head()
-                )));
+                let other = self.sources.trace(mark, &[], &Vec::from_iter(entries.values().cloned())).await;
+                return Err(two_histories(chain, mark, other.ok().as_deref()));
             }
-            checked.extend(self.pool.entries.get(&mark).and_then(|entry| entry.parent));
+            checked.extend(entries.get(&mark).and_then(|entry| entry.parent));
         }
         Ok(())
     }
 
-    pub async fn left_behind(&self, kept: &Chain) -> Result<LeftBehind> {
-        let (mut left, confirmed) = (LeftBehind::default(), self.pool.confirmed());
-        let is_off = |entry: &&Arc<Entry>| entry.ledger == self.ledger && kept.has(entry.mark) == Some(false);
-        for entry in self.pool.entries.values().filter(is_off) {
-            left.add(entry, confirmed.contains(&entry.mark), kept);
+    /// The slots after the chain that are damaged wherever they are. It fails at one that a disk has failed to read, since that may pass.
+    pub async fn damage_beyond(&self, chain: &Chain) -> Result<Vec<Position>> {
+        let is_lost = |&position: &Position| position > chain.position() && self.marks_at(position).next().is_none();
+        let lost = Vec::from_iter(self.all.pool.damaged.iter().copied().filter(is_lost));
+        for position in lost.iter().filter(|_| !self.copies.has_lost_mirrors) {
+            for ((name, _), store) in self.all.ends.iter().zip(&self.all.stores) {
+                let is_sound = Slot::get(&**store, *position).await?.slot().is_some();
+                if is_sound || store.get(&position.name()).await == Err(Fault::Damaged) {
+                    return Err(Strict::fault(name, &position.name()).into());
+                }
+            }
         }
-        for &first in self.pool.packs.keys().filter(|first| !kept.has_packed(**first, self.copies.pack_entries)) {
-            let entries = self.pool.pack(first).await?;
-            let new = entries.iter().filter(is_off).filter(|entry| !self.pool.entries.contains_key(&entry.mark));
-            new.for_each(|entry| left.add(entry, true, kept));
-        }
-        Ok(left)
+        Ok(lost)
+    }
+
+    /// Whether anything shows that the ledger went on in a later era than the chain's.
+    pub fn shows_later_era(&self, chain: &Chain) -> bool {
+        let mut marks = self.confirmed.iter().chain(self.all.evidence.iter().map(|evidence| &evidence.mark));
+        marks.any(|mark| mark.position.era > chain.position().era)
     }
 }
 
-impl LeftBehind {
-    fn add(&mut self, entry: &Entry, is_attested: bool, kept: &Chain) {
-        self.entries += usize::from(entry.position() > kept.position());
-        for edit in entry.edits() {
-            self.ids.extend(edit.last_ids());
-            self.attested_ids.extend(edit.last_ids().into_iter().filter(|_| is_attested));
-            self.doomed.extend(edit.cancels());
-            match edit {
-                Edit::Term { leader, .. } => self.epoch = self.epoch.max(leader.epoch),
-                Edit::Body { queue, id, .. } => drop(self.doomed.insert((queue, id))),
-                Edit::Gap(Some(restore)) => {
-                    self.epoch = self.epoch.max(restore.epoch);
-                    self.doomed.extend(restore.lose);
-                }
-                _ => {}
-            }
-        }
-    }
+fn two_histories(chain: &Chain, mark: Mark, other: Option<&Chain>) -> Error {
+    Error::Refused(format!(
+        "the copies hold two histories that were both confirmed: {}, and {}. Choose one with --at {} or --at {mark}",
+        describe(chain),
+        other.map_or(format!("{mark}, which is not whole"), describe),
+        chain.head()
+    ))
+}
+
+/// The chain's last entry, and how far each queue has come there.
+pub fn describe(chain: &Chain) -> String {
+    let state = chain.state();
+    let queue = |(queue, last_id): (&tutti_records::QueueName, _)| {
+        format!("`{queue}` is at batch {last_id}, with {} waiting", state.batches(queue).count())
+    };
+    format!("{} ({})", chain.head(), Vec::from_iter(state.last_ids().iter().map(queue)).join("; "))
 }

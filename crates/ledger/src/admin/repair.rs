@@ -1,5 +1,7 @@
 //! The two commands that write to a sound log as a coordinator would: a repair, and a change of the number of mirrors.
 
+use std::collections::BTreeMap;
+
 use tokio::time::sleep;
 use tutti_records::Edit;
 
@@ -10,9 +12,10 @@ use crate::copying::{Check, Copying};
 use crate::error::{Error, Result};
 use crate::layout::Position;
 use crate::log::Log;
+use crate::quorum::Needs;
 use crate::survey::Grace;
 use crate::takeover::{Bid, Takeover};
-use crate::waiting::RETRY_PAUSE;
+use crate::waiting::{PATIENCE, RETRY_PAUSE, within};
 
 /// How often a change of the mirrors is tried, since coordinators may bid against it.
 const ATTEMPTS: u32 = 10;
@@ -22,6 +25,7 @@ pub async fn repair(copies: &Copies) -> Result<Position> {
     let copies = for_writing(copies).await?;
     let log = Log::new(copies.sources(), None);
     let takeover = Takeover { copies: &copies, log: &log, heard: &[] };
+    // A mirror that cannot be filled refuses the append, if it is needed for that.
     fill_mirrors(&takeover).await?;
     let (chain, appender) = takeover.repair().await?;
     attest(&chain, &appender).await;
@@ -40,13 +44,13 @@ pub async fn set_mirrors(copies: &Copies, count: u8) -> Result<()> {
     let takeover = Takeover { copies: &copies, log: &log, heard: &[] };
     let (_, findings) = takeover.survey(Grace::AMPLE).await?;
     if findings.seen.iter().all(|seen| seen.chain.tip.needs.before == count && seen.chain.tip.needs.after == count) {
-        return Ok(());
+        return require_filled(&takeover, count).await;
     }
     if let Some(&number) = absent.first() {
         let advice = "start its coordinator with the new --coordinators, or name its --data-dir";
         return Err(Error::Refused(format!("{} does not answer; {advice}", mirror_name(number))));
     }
-    fill_mirrors(&takeover).await?;
+    require_filled(&takeover, count).await?;
     let mut result = Ok(());
     for attempt in 1..=ATTEMPTS {
         result = append_mirrors(&takeover, count).await;
@@ -55,22 +59,43 @@ pub async fn set_mirrors(copies: &Copies, count: u8) -> Result<()> {
         }
         sleep(RETRY_PAUSE * attempt).await;
     }
-    result
+    result?;
+    // Batches may have been saved meanwhile, on the mirrors that are to go.
+    require_filled(&takeover, count).await
 }
 
-/// Copies the confirmed chain to each mirror. A stopped one has nobody else to do that.
-async fn fill_mirrors(takeover: &Takeover<'_>) -> Result<()> {
-    let (survey, _) = takeover.survey(Grace::AMPLE).await?;
-    let Some(chain) = takeover.log.chain() else { return Ok(()) };
-    for link in &takeover.copies.mirrors {
-        if !link.head().await?.is_stand_in {
-            // A mirror that cannot be filled refuses the append, if it is needed for that.
-            if let Err(error) = Copying::new(&chain, &survey.sources, link.store()).everything(Check::Names).await {
-                tracing::warn!("{}", error.of(&mirror_name(link.number)));
-            }
-        }
+/// Fails unless most of the first `count` mirrors have all that the ledger needs.
+async fn require_filled(takeover: &Takeover<'_>, count: u8) -> Result<()> {
+    let failures = fill_mirrors(takeover).await?;
+    let filled = takeover.copies.numbers().without(failures.keys().copied().collect());
+    if Needs::most_of(count).is_met_by(filled) {
+        return Ok(());
     }
-    Ok(())
+    let reason = |number| match failures.get(&number) {
+        Some(error) => format!("{} cannot be filled: {error}", mirror_name(number)),
+        None => format!("{} does not answer", mirror_name(number)),
+    };
+    let reasons = Vec::from_iter((0..count).filter(|&number| !filled.has(number)).map(reason)).join("; ");
+    Err(Error::Refused(format!("no coordinator may go yet, since {reasons}")))
+}
+
+/// Copies the confirmed chain to each mirror, and returns the failures. A stopped mirror has nobody else to do that.
+async fn fill_mirrors(takeover: &Takeover<'_>) -> Result<BTreeMap<u8, Error>> {
+    let (survey, mut failures) = (takeover.survey(Grace::AMPLE).await?.0, BTreeMap::new());
+    let Some(chain) = takeover.log.chain() else { return Ok(failures) };
+    for link in &takeover.copies.mirrors {
+        let fill = async {
+            if within(PATIENCE, link.head()).await?.is_stand_in {
+                return Ok(());
+            }
+            let copying = Copying::new(&chain, &survey.sources, link.store());
+            let _bodies = copying.everything(Check::Names).await?;
+            copying.replace_rival_packs().await?;
+            copying.surviving_bodies().await
+        };
+        failures.extend(fill.await.err().map(|error| (link.number, error)));
+    }
+    Ok(failures)
 }
 
 async fn append_mirrors(takeover: &Takeover<'_>, count: u8) -> Result<()> {

@@ -11,10 +11,11 @@ use tutti_store::{BODIES, Store};
 
 use super::damage::Sifted;
 use super::reach::{identify, label};
+use crate::abandoned::Pool;
 use crate::body::Seal;
 use crate::chain::Chain;
 use crate::copies::{ARCHIVE, Copies, mirror_name};
-use crate::copying::{Check, Copying};
+use crate::copying::{Bounded, Check, Copying};
 use crate::error::{Error, Result};
 use crate::label::Label;
 use crate::layout::{self, Position};
@@ -22,7 +23,6 @@ use crate::log::Log;
 use crate::pack;
 use crate::survey::{Grace, Shown, Survey};
 use crate::view::View;
-use crate::waiting::{PATIENCE, within};
 
 /// How long an entry that some copy has may take to reach the others.
 const APPEND_PATIENCE: Duration = Duration::from_millis(500);
@@ -73,7 +73,12 @@ async fn status_by(copies: &Copies, check: Check) -> Result<Status> {
     let survey = Survey::read(&copies, &log, Grace::AMPLE).await;
     let problem = match survey.findings(&log, &[]).await {
         Err(error @ Error::Halted(_)) => Some(error),
-        Err(error) if survey.archive.is_err() || !copies.mirrors.is_empty() => Some(error),
+        Err(_) if log.has_lacked.get() && !log.open_evidence().is_empty() && copies.mirrors.is_empty() => {
+            Some(log.halt("the archive has evidence of entries or ids that it lacks".into(), &[]))
+        }
+        Err(error) if survey.archive.is_err() || survey.refuse_backup().is_err() || !copies.mirrors.is_empty() => {
+            Some(error)
+        }
         Ok(findings) if findings.takeover().is_none() && !copies.mirrors.is_empty() => {
             let needs = findings.seen[0].chain.tip.needs;
             let forked = || Error::Unavailable("the copies disagree, so the next bidder will repair the log".into());
@@ -95,6 +100,7 @@ async fn status_by(copies: &Copies, check: Check) -> Result<Status> {
         sleep(APPEND_PATIENCE).await;
     }
     let problem = problem.or(survey.learn_from_mirrors(&log).await.err());
+    let problem = problem.or(check_abandoned(&copies, &survey, &log).await.err());
     let heads = copies.roll_call().await;
     let mirrors = copies.mirrors.iter().map(|link| {
         let shown = survey.mirrors.get(&link.number).ok_or_else(|| survey.silent[&link.number].clone());
@@ -113,9 +119,13 @@ async fn status_by(copies: &Copies, check: Check) -> Result<Status> {
                 (Ok(_), Some(chain)) => {
                     let copying = |store| Copying::new(chain, &survey.sources, store);
                     let problem = async {
-                        let lacking = within(PATIENCE, lack(copies, copying(store.clone()))).await?;
+                        let lacking = lack(copies, copying(store.clone())).await?;
                         if lacking.is_some() || check == Check::Names {
                             return Ok(lacking);
+                        }
+                        if let Some((index, _)) = copying(store.clone()).rival_packs().await?.first() {
+                            let first = index.first;
+                            return Ok(Some(format!("it has another history's pack {first}. Run `tutti ledger mend`")));
                         }
                         let sifted = Sifted::of(store, |_| true).await?;
                         if !sifted.has_damage() {
@@ -136,6 +146,20 @@ async fn status_by(copies: &Copies, check: Check) -> Result<Status> {
     let copies = join_all(statuses).await;
     let view = log.chain().map(|chain| View::offline(chain, survey.sources.clone(), None));
     Ok(Status { view, copies, problem: problem.map(|error| error.to_string()) })
+}
+
+/// Fails if a copy has abandoned entries with ids that no restore has skipped. A leader halts at those too.
+async fn check_abandoned(copies: &Copies, survey: &Survey, log: &Log) -> Result<()> {
+    let Some(chain) = log.chain().filter(|chain| chain.label().era > 0) else { return Ok(()) };
+    let mirrors = copies.mirrors.iter().filter(|link| survey.mirrors.contains_key(&link.number));
+    let archive = survey.archive.is_ok().then(|| (None, copies.archive.clone()));
+    let (mut pool, era) = (Pool::default(), chain.label().era);
+    for (mirror, store) in mirrors.map(|link| (Some(link.number), link.store())).chain(archive) {
+        pool.add(&(Arc::new(Bounded(store)) as Arc<dyn Store>), mirror, |position| position.era < era).await?;
+    }
+    let abandoned = pool.abandoned(&chain, &survey.sources, era, Check::Names).await?;
+    log.note(abandoned.traces(&chain).await?.evidence.into_values());
+    log.check_evidence(&survey.sources).await
 }
 
 /// What the copy still lacks of the chain.

@@ -127,6 +127,9 @@ async fn both_groups_go_back_and_the_mark_halts_the_ledger_until_a_restore_skips
     assert!(matches!(rig.ledger(0).bid().await, Err(Error::Halted(_))));
 
     rig.stop_all();
+    assert!(refusal(rig.restore(&[], wishes(4, None)).await).contains("--last-id 5"));
+    // Copies in which no coordinator has left the mark's evidence cannot refuse that id.
+    rig.put_back(&old);
     admin::plan_restore(&rig.stopped_copies().await, vec![], wishes(4, None)).await.unwrap().carry_out().await.unwrap();
     rig.start_all();
     assert!(rig.halt(0).await.contains("--last-id 5"));
@@ -184,6 +187,7 @@ async fn a_hole_in_every_copy_halts_the_ledger_and_deletes_nothing() {
     rig.start_all();
     assert!(rig.halt(1).await.contains("no copy has a sound entry"));
     tokio::time::sleep(std::time::Duration::from_secs(60)).await;
+    rig.disks().for_each(|disk| disk.edit(|objects| objects.retain(|name, _| !name.contains("/evidence/"))));
     assert_eq!(rig.snapshots(), before);
 }
 

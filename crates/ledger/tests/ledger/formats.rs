@@ -26,6 +26,8 @@ async fn what_is_written_is_pinned() {
 async fn a_stored_ledger_opens_whole() {
     let lines = STORED.lines().map(|line| line.split_once(' ').unwrap());
     let rig = Rig::stopped(1, 4);
+    // The stored objects are a backup's, and only its end tells those from an archive's.
+    let lines = lines.filter(|(name, _)| *name != "chain/backup-end");
     rig.archive.objects.replace(lines.map(|(name, hex)| (name.into(), hex::decode(hex).unwrap().into())).collect());
     rig.start_all();
     let term = rig.lead(0).await;

@@ -5,6 +5,7 @@
 //! ```sh
 //! TRACE=1 cargo xtask ledger-seeds 17..18
 //! cargo xtask ledger-seeds 1000000..1200000
+//! RECOVERY=1 cargo xtask ledger-seeds 0..20000    # the runs of `recovery`
 //! ```
 
 mod clients;
@@ -15,6 +16,7 @@ mod faults;
 mod findings;
 mod network;
 mod operator;
+mod recovery;
 mod referee;
 mod runner;
 mod schedules;
@@ -27,6 +29,10 @@ use runner::{Tally, run_seeds, simulate, tally};
 
 fn run_seed(seed: u64) -> Result<Tally, String> {
     simulate(async || tally(&story::run(seed).await))
+}
+
+fn run_recovery(seed: u64) -> Result<Tally, String> {
+    simulate(async || recovery::run(seed).await)
 }
 
 fn variable<T: std::str::FromStr>(name: &str) -> Option<T> {
@@ -55,6 +61,15 @@ fn the_next_seeds_keep_every_promise() {
 }
 
 #[test]
+fn recoveries_with_slips_give_no_id_twice_and_bring_every_proof_back() {
+    let (sum, failures) = run_seeds(0..200, 1, 3, run_recovery);
+    assert!(failures.is_empty(), "{failures:#?}");
+    for kind in ["Found", "halts", "restarts in a halt", "refusals", "late backups", "late disks"] {
+        assert!(sum.contains_key(kind), "no run has reached {kind}");
+    }
+}
+
+#[test]
 fn the_seeds_that_have_found_bugs_keep_every_promise() {
     for seed in findings::SEEDS {
         run_seed(seed).unwrap_or_else(|verdict| panic!("seed {seed}: {verdict}"));
@@ -76,7 +91,8 @@ fn chosen_seeds() {
     let (first, end) = seeds.split_once("..").expect("SEEDS is FIRST..END");
     let threads = variable("THREADS").unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let seeds = first.parse().unwrap()..end.parse().unwrap();
-    let (sum, failures) = run_seeds(seeds, threads, variable("FAILURES_MAX").unwrap_or(100), run_seed);
+    let run = if std::env::var_os("RECOVERY").is_some() { run_recovery } else { run_seed };
+    let (sum, failures) = run_seeds(seeds, threads, variable("FAILURES_MAX").unwrap_or(100), run);
     println!("{sum:?}");
     assert!(failures.is_empty(), "these seeds fail: {:?}", failures.keys());
 }

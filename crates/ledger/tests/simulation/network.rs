@@ -225,6 +225,10 @@ impl Network {
         std::mem::take(&mut *self.rules.lock()).into_iter().for_each(|(_, gate)| gate.open());
     }
 
+    pub fn is_calm(&self) -> bool {
+        self.rules.lock().iter().all(|(_, gate)| gate.is_open())
+    }
+
     pub fn has_stragglers(&self) -> bool {
         Arc::strong_count(&self.stragglers.lock().0) > 1
     }

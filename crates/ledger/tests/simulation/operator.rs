@@ -8,8 +8,8 @@ use bytes::Bytes;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 use tutti_ledger::admin::{self, Waiting, Wishes};
-use tutti_ledger::{Copies, Result};
-use tutti_records::LastIds;
+use tutti_ledger::{Copies, Error, Result, View};
+use tutti_records::{LastIds, LedgerId};
 use tutti_store::{Memory, Store};
 
 use crate::clients::{self, User};
@@ -31,12 +31,20 @@ pub enum Command {
     Mirrors(u8),
     /// With `--lost`, which makes the mirrors forget.
     MirrorsLost(u8),
+    Init,
     NewArchive,
     Status,
+    /// `status`, which fails as the command does.
+    Verdict,
     Mend,
     Backup(Arc<Memory>),
     AddAbandoned(Arc<Memory>),
     Restore {
+        from: Option<Arc<Memory>>,
+        last_ids: LastIds,
+    },
+    /// With `--lost`.
+    RestoreLost {
         from: Option<Arc<Memory>>,
         last_ids: LastIds,
     },
@@ -70,7 +78,9 @@ impl Command {
             Command::Mirrors(count) => format!("mirrors {count}"),
             Command::MirrorsLost(count) => format!("mirrors {count} --lost"),
             Command::NewArchive => "init --new-archive".into(),
-            Command::Status => "status".into(),
+            Command::Init => "init".into(),
+            Command::RestoreLost { last_ids, .. } => format!("restore --lost {last_ids}"),
+            Command::Status | Command::Verdict => "status".into(),
             Command::Mend => "mend".into(),
             Command::Backup(_) => "backup".into(),
             Command::AddAbandoned(_) => "restore --from".into(),
@@ -84,7 +94,15 @@ impl Command {
         copies: &Copies,
         reach: impl Fn(&Arc<Memory>) -> Arc<dyn Store>,
     ) -> Result<Option<Rc<Told>>> {
+        let is_lost = matches!(self, Command::RestoreLost { .. });
         let view = match self {
+            Command::Init => {
+                admin::init(copies, LedgerId { made_ms: 2, random: 2 }, cluster.shape.mirrors, None).await.map(|_| None)
+            }
+            Command::Verdict => admin::audit(copies).await.and_then(|status| {
+                let problem = status.problem.or(status.copies.into_iter().find_map(|copy| copy.problem));
+                problem.map_or(Ok(None), |why| Err(Error::Refused(why)))
+            }),
             Command::Repair => admin::repair(copies).await.map(|_| None),
             Command::Mirrors(count) => admin::set_mirrors(copies, count).await.map(|()| None),
             Command::MirrorsLost(count) => {
@@ -95,14 +113,35 @@ impl Command {
             Command::Mend => admin::mend(copies).await.map(|()| None),
             Command::Backup(out) => admin::backup(copies, reach(&out)).await.map(Some),
             Command::AddAbandoned(from) => admin::add_abandoned(copies, vec![reach(&from)]).await.map(|_| None),
-            Command::Restore { from, last_ids } => {
+            Command::Restore { from, last_ids } | Command::RestoreLost { from, last_ids } => {
+                let copies = if is_lost { copies.clone().with_lost_mirrors() } else { copies.clone() };
                 let waiting = Some(if cluster.has_cancels.get() { Waiting::Lose } else { Waiting::Prove });
                 let wishes =
                     Wishes { last_ids, waiting, now_ms: START_MS + cluster.network.now_ms(), ..Wishes::default() };
-                admin::plan_restore(copies, from.iter().map(reach).collect(), wishes).await?.carry_out().await.map(Some)
+                let from = Vec::from_iter(from.iter().map(reach));
+                restore(cluster, copies, from, wishes).await.map(Some)
             }
         };
         Ok(view?.map(|view| cluster.referee.hear(&view)))
+    }
+}
+
+/// Runs a restore, and answers the questions that it asks.
+async fn restore(cluster: &Cluster, mut copies: Copies, from: Vec<Arc<dyn Store>>, mut wishes: Wishes) -> Result<View> {
+    let mut has_given_up = false;
+    loop {
+        let run = async { admin::plan_restore(&copies, from.clone(), wishes.clone()).await?.carry_out().await };
+        match run.await.map_err(|error| (error.to_string(), error)) {
+            // This operator never knows whether a client had its answer.
+            Err((why, _)) if why.contains("otherwise give it up") => {
+                wishes.at = why.rsplit("--at ").next().map(Into::into)
+            }
+            // With no fault under way, every mirror answers, and what a disk cannot read is gone for good.
+            Err((why, _)) if why.contains("to read") && cluster.network.is_calm() && !has_given_up => {
+                (copies, has_given_up) = (copies.with_lost_mirrors(), true)
+            }
+            result => return result.map_err(|(_, error)| error),
+        }
     }
 }
 

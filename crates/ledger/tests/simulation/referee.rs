@@ -121,6 +121,7 @@ impl Referee {
         let mut heard = self.heard.borrow_mut();
         heard.batches.retain(|(queue, id), _| *id <= last_ids.get(queue));
         heard.outcomes.retain(|(queue, id), _| *id <= last_ids.get(queue));
+        heard.cancelled.retain(|(queue, id)| *id <= last_ids.get(queue));
     }
 
     pub fn has_twins(&self) -> bool {

@@ -418,6 +418,13 @@ fn an_abandoned_proof_is_not_found_for_an_id_that_its_restore_did_not_skip() {
             }
             stage.start_all().await;
             stage.prove_one(&*stage.lead(0).await).await;
+            if !is_lost_again {
+                let refusal = late_backup.clone().run(&stage, Vec::new()).await.unwrap().map(drop).unwrap_err();
+                assert!(refusal.to_string().contains("has not skipped"), "NO HALT: {refusal}");
+                stage.restore(&stage.versions()).await;
+                stage.start_all().await;
+                stage.lead(0).await;
+            }
             late_backup.clone().run(&stage, Vec::new()).await.unwrap().unwrap();
             rest().await;
             rest().await;

@@ -82,6 +82,19 @@ pub fn entry_in_slot(object: &[u8]) -> Option<(Mark, Entry)> {
     entry(&open::<Bytes>(object)?)
 }
 
+/// Every entry in the slots and the packs, with whether a later entry there, or the pack itself, shows it to be confirmed.
+pub fn entries_in(objects: &Objects) -> Vec<(Entry, bool)> {
+    let slots = objects.iter().filter(|(name, _)| position_of_slot(name).is_some());
+    let loose = BTreeMap::from_iter(slots.filter_map(|(_, object)| entry_in_slot(object)));
+    let attesting = loose.values().filter(|it| !matches!(it.edits[..], [Edit::Term { .. } | Edit::Gap(_)]));
+    let end = objects.get("chain/backup-end").and_then(|object| open(object));
+    let attested = Vec::from_iter(attesting.filter_map(|entry| entry.parent).chain(end));
+    let packs = objects.iter().filter(|(name, _)| name.starts_with(PACKS) && name.ends_with(".entries"));
+    let packed = packs.flat_map(|(_, object)| open::<Vec<Bytes>>(object).unwrap_or_default());
+    let packed = packed.filter_map(|bytes| Some((entry(&bytes)?.1, true)));
+    loose.into_iter().map(|(mark, entry)| (entry, attested.contains(&mark))).chain(packed).collect()
+}
+
 /// The hashes that a pack's `.entries` hold.
 pub fn hashes_in_pack(object: &[u8]) -> Option<Vec<Digest>> {
     Some(open::<Vec<Bytes>>(object)?.iter().map(|bytes| digest(bytes)).collect())

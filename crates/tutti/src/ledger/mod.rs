@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
-use tutti_ledger::admin::Copies;
+use tutti_ledger::admin::{self, Copies};
 use tutti_records::LedgerId;
 use tutti_store::remote::{Remote, Tls};
 use tutti_store::{Folder, PlaceError, Store};
@@ -52,6 +52,9 @@ pub struct Site {
     /// Whether a call to members that have no leader fails at once.
     #[arg(skip)]
     pub is_brief: bool,
+    /// Whether the mirrors that do not answer are gone for good.
+    #[arg(skip)]
+    pub has_lost_mirrors: bool,
 }
 
 /// Keeps coordinators from starting on the folders that a command writes to.
@@ -110,7 +113,7 @@ impl Site {
 
     /// How many mirrors a new ledger gets.
     pub fn mirrors(&self) -> u8 {
-        self.coordinators.len().max(1) as u8
+        self.coordinators.len().max(self.stopped().len()).max(1) as u8
     }
 
     fn tls(&self) -> Result<Tls> {
@@ -122,6 +125,14 @@ impl Site {
     /// The archive and the mirrors. To write to them, take [`Site::lock`] first.
     pub async fn copies(&self) -> Result<Copies> {
         let mut copies = self.running_copies()?;
+        for dir in self.data_dir.iter().filter(|_| !self.coordinators.is_empty()) {
+            ensure!(
+                !is_stopped_mirror(dir).await?,
+                "{} is a stopped coordinator's, and would not be read beside --coordinators. Start that coordinator, or stop \
+                 all and give only their --data-dir. A restore also takes that folder as --from",
+                dir.display()
+            );
+        }
         for dir in self.stopped() {
             copies = copies.with_stopped(Arc::new(Folder::new(dir))).await?;
         }
@@ -134,7 +145,7 @@ impl Site {
         for (number, address) in (0..).zip(&self.coordinators) {
             copies = copies.with_mirror(number, Arc::new(Remote::new(address.clone(), self.tls()?)));
         }
-        Ok(copies)
+        Ok(if self.has_lost_mirrors { copies.with_lost_mirrors() } else { copies })
     }
 
     /// The folders that are reached directly. A running coordinator's is reached only through that coordinator.
@@ -146,6 +157,13 @@ impl Site {
     pub fn lock(&self) -> Result<Locks> {
         self.stopped().iter().map(|dir| lock(dir)).collect::<Result<_>>().map(Locks)
     }
+}
+
+/// Whether the folder has a ledger, and no coordinator runs on it.
+async fn is_stopped_mirror(dir: &Path) -> Result<bool> {
+    let Some(folder) = tutti_files::is_dir(dir)?.then(|| Folder::new(dir)) else { return Ok(false) };
+    let is_held = |file: File| matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
+    Ok(!tutti_files::found(File::open(dir.join(LOCK)))?.is_some_and(is_held) && admin::label(&folder).await?.is_some())
 }
 
 fn lock(dir: &Path) -> Result<File> {

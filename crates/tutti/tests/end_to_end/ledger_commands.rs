@@ -112,3 +112,27 @@ fn init_says_which_members_it_waits_for() {
     let mut said = BufReader::new(init.0.stderr.take().unwrap()).lines().map(Result::unwrap);
     assert!(said.any(|line| line.contains(&members[2]) && line.contains("take `members` out")));
 }
+
+#[tokio::test]
+async fn commands_use_each_data_dir_or_refuse_it() {
+    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let three = "ledger init --archive other --data-dir a --data-dir b --data-dir c";
+    assert!(succeeds(&mut cluster.tutti(three)).contains("3 coordinators"));
+    cluster.prove(1).await;
+    cluster.end_all("").await;
+    let disk = cluster.data_dir("coordinator-0");
+    fails_saying(cluster.ledger("restore --last-id 1 --yes --data-dir").arg(&disk), "would not be read");
+
+    let settings = "[ledger]\narchive = 'archive'\ncredentials = 'credentials'\ncoordinators = ['127.0.0.1:1']\n";
+    std::fs::write(cluster.dir().join("settings.toml"), settings).unwrap();
+    let run = |command: &str| {
+        succeeds(cluster.tutti(&format!("ledger {command} --config settings.toml --data-dir")).arg(&disk))
+    };
+    let slot = disk.join("chain/log/0000000000000000/0000000000000002");
+    let sound = std::fs::read(&slot).unwrap();
+    std::fs::write(&slot, "damaged").unwrap();
+    run("mend");
+    assert_eq!(std::fs::read(&slot).unwrap(), sound);
+    std::fs::remove_dir_all(cluster.archive()).unwrap();
+    assert!(run("init --new-archive").contains("has the mirrors' ledger"));
+}

@@ -197,6 +197,7 @@ async fn a_check_of_a_backup_finds_each_lost_entry_and_no_backup_replaces_a_file
             (cluster.tutti("ledger status --from backup"), [0, 1].map(|k| fs::read(&pair[k]).unwrap()));
         pair.iter().for_each(|entry| fs::write(entry, "destroyed").unwrap());
         fails_saying(&mut check, "is no whole backup");
+        fails_saying(&mut cluster.tutti("ledger fork --from backup --archive trial"), "is no whole backup");
         pair.iter().zip(bytes).for_each(|(entry, bytes)| fs::write(entry, bytes).unwrap());
         succeeds(&mut check);
     }

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use tutti_ledger::admin;
 
 use super::report;
-use super::restore::LastIdFlags;
+use super::restore::{LastIdFlags, Lost};
 use crate::ledger::{Founded, Site, Wishes};
 
 #[derive(clap::Args)]
@@ -22,12 +22,15 @@ pub struct Options {
     #[command(flatten)]
     last_ids: LastIdFlags,
     #[command(flatten)]
+    lost: Lost,
+    #[command(flatten)]
     site: Site,
 }
 
 impl Options {
     pub async fn run(self) -> Result<()> {
-        let Options { new_archive, from, last_ids, site } = self;
+        let Options { new_archive, from, last_ids, lost, site } = self;
+        let site = lost.at(site);
         site.await_members().await?;
         // A label that cannot be read may be damaged, which is for `new_archive` to find out.
         if new_archive && !site.has_ledger().await.unwrap_or(false) {

@@ -67,7 +67,7 @@ impl Options {
             Command::Mend(site) => {
                 let _locks = site.lock()?;
                 admin::mend(&site.copies().await?).await?;
-                println!("Each copy that answers has all that the others have. Check with `tutti ledger status`.");
+                println!("Each copy has all that the others have. Check with `tutti ledger status`.");
             }
             Command::Repair(site) => {
                 let _locks = site.lock()?;
@@ -75,7 +75,7 @@ impl Options {
             }
             Command::Mirrors { count, lost, site } => {
                 let _locks = site.lock()?;
-                admin::set_mirrors(&lost.copies(&site).await?, count).await.map_err(|error| lost.explain(error))?;
+                admin::set_mirrors(&lost.at(site).copies().await?, count).await.map_err(|error| lost.explain(error))?;
                 println!("The ledger has {}. Any other coordinator may go.", crate::words::counted(count, "mirror"));
             }
             Command::Backup(options) => options.run().await?,

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Result, anyhow, bail, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use tutti_ledger::Error;
 use tutti_ledger::admin::{self, Copies, Waiting};
 use tutti_records::{BatchId, DEFAULT_QUEUE, LastIds, QueueName, check_queue_name};
@@ -20,7 +20,7 @@ pub struct Options {
     from: Vec<String>,
     #[command(flatten)]
     last_ids: LastIdFlags,
-    /// The last entry to keep, if the copies hold histories that conflict. The refusal names each
+    /// The last entry to keep, if the copies do not decide that. The refusal names each
     #[arg(long, value_name = "ENTRY", requires = "last_id")]
     at: Option<String>,
     #[command(flatten)]
@@ -59,8 +59,8 @@ pub struct LastIdFlags {
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Lost {
-    /// The mirrors that do not answer are gone for good, so rely on the others and the archive
-    // Goes on without most mirrors. Off, since one that is merely cut off may hold entries that the archive has lost.
+    /// The mirrors that do not answer, and whatever a disk fails to read, are gone for good, so rely on the other copies
+    // Goes on without some mirrors. Off, since one that is merely cut off may hold entries that the archive has lost.
     // Turn it on once those disks cannot come back: journal/one-log/README.md.
     #[arg(long)]
     lost: bool,
@@ -69,10 +69,14 @@ pub struct Lost {
 impl Options {
     pub async fn run(self) -> Result<()> {
         let Options { from, last_ids: flags, at, lost, yes, site } = self;
+        let site = lost.at(site);
         site.await_members().await?;
-        if has_old(&from).await? {
-            return import(&site, Wishes { from, last_ids: flags.parse()?, waiting: flags.waiting() }).await;
+        // An earlier version's data has been imported if any backup is of this version, and so has nothing to add.
+        let (from, old) = split_off_old(from).await?;
+        if from.is_empty() && !old.is_empty() {
+            return import(&site, Wishes { from: old, last_ids: flags.parse()?, waiting: flags.waiting() }).await;
         }
+        old.iter().for_each(|place| println!("{place} is an earlier version's, and is left out."));
         let (_locks, backups) = (site.lock()?, open_all(&from)?);
         let Some(last_ids) = flags.parse()? else {
             ensure!(
@@ -85,12 +89,12 @@ impl Options {
                 "the archive holds no ledger. If it is not mounted, mount it. Otherwise add --last-id, with the last id that \
                  any client was given"
             );
-            let added = admin::add_abandoned(&lost.copies(&site).await?, backups).await?;
+            let added = admin::add_abandoned(&site.copies().await?, backups).await?;
             println!("The archive has {added} abandoned entries. The leader brings back each lost proof among them.");
             return Ok(());
         };
         site.make_archive()?;
-        let copies = lost.copies(&site).await?;
+        let copies = site.copies().await?;
         let wishes = admin::Wishes { last_ids, at, waiting: flags.waiting(), now_ms: ledger::now_ms(), fork: None };
         let plan = admin::plan_restore(&copies, backups, wishes).await?;
         println!("{plan}");
@@ -113,6 +117,7 @@ impl Fork {
             !ledger::is_old(&from).await?,
             "{from} is an earlier version's; import it with `tutti ledger init --from`"
         );
+        admin::check(ledger::open(&from)?).await.with_context(|| format!("{from} is no whole backup"))?;
         let (backups, fork) = (open_all(&[from])?, Some((ledger::new_id(), site.mirrors())));
         site.make_archive()?;
         site.race().await?;
@@ -141,13 +146,13 @@ async fn import(site: &Site, wishes: Wishes) -> Result<()> {
     Ok(())
 }
 
-async fn has_old(places: &[String]) -> Result<bool> {
+/// This version's backups, and then the places that hold only an earlier version's data.
+async fn split_off_old(places: Vec<String>) -> Result<(Vec<String>, Vec<String>)> {
+    let (mut new, mut old) = (Vec::new(), Vec::new());
     for place in places {
-        if ledger::is_old(place).await? {
-            return Ok(true);
-        }
+        if ledger::is_old(&place).await? { old.push(place) } else { new.push(place) }
     }
-    Ok(false)
+    Ok((new, old))
 }
 
 fn open_all(places: &[String]) -> Result<Vec<Arc<dyn Store>>> {
@@ -170,9 +175,8 @@ impl Lost {
         }
     }
 
-    pub async fn copies(&self, site: &Site) -> Result<Copies> {
-        let copies = site.copies().await?;
-        Ok(if self.lost { copies.with_lost_mirrors() } else { copies })
+    pub fn at(&self, site: Site) -> Site {
+        Site { has_lost_mirrors: self.lost, ..site }
     }
 }
 
@@ -194,5 +198,8 @@ impl LastIdFlags {
 fn parse_last_id(text: &str) -> Result<(QueueName, BatchId), String> {
     let (queue, id) = text.split_once('=').unwrap_or((DEFAULT_QUEUE, text));
     check_queue_name(queue)?;
-    Ok((queue.into(), id.parse().map_err(|_| format!("`{id}` is not a batch's id"))?))
+    match id.parse().map_err(|_| format!("`{id}` is not a batch's id"))? {
+        BatchId::MAX => Err("that leaves no id to give out".into()),
+        id => Ok((queue.into(), id)),
+    }
 }

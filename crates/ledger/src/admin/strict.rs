@@ -1,0 +1,48 @@
+//! A copy whose failed reads a restore does not take for damage. A disk that fails a read now may serve it later.
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use tutti_store::{BODIES, Fault, Store};
+
+use crate::copying::Bounded;
+use crate::layout::{self, Part, Position};
+
+/// A body or a pack's entries that the disk cannot read count as silence, so they stop a command if no other copy has them.
+pub struct Strict {
+    pub store: Bounded,
+    pub name: String,
+}
+
+impl Strict {
+    pub fn fault(copy: &str, name: &str) -> Fault {
+        let object = if name.starts_with(BODIES) { "a waiting batch's body" } else { name };
+        Fault::Down(format!("{copy} fails to read {object}. Try again, or give --lost if that is gone for good"))
+    }
+}
+
+#[async_trait]
+impl Store for Strict {
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Fault> {
+        self.store.create(name, bytes).await
+    }
+
+    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
+        self.store.put(name, bytes).await
+    }
+
+    async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault> {
+        let is_pack = matches!(Position::of_part(name), Some((_, Part::Entries))) || layout::was_pack(name);
+        match self.store.get(name).await {
+            Err(Fault::Damaged) if is_pack || name.starts_with(BODIES) => Err(Strict::fault(&self.name, name)),
+            result => result,
+        }
+    }
+
+    async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
+        self.store.list(prefix).await
+    }
+
+    async fn delete(&self, name: &str) -> Result<(), Fault> {
+        self.store.delete(name).await
+    }
+}

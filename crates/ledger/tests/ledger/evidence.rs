@@ -1,0 +1,162 @@
+//! What shows a loss outlasts whoever found it, and a fault of one copy halts nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+
+use crate::rig::*;
+
+/// Only coordinator 2 has a mark, which shows the ids up to 3. Every copy has gone back to id 1.
+async fn gone_back_with_a_mark(mirrors: u8) -> (Rig, Arc<Disk>, Vec<Snapshot>) {
+    let (mut rig, mark) = (Rig::new(mirrors).await, Disk::holding(Snapshot::new()));
+    rig.options.mark = Some(mark.clone());
+    rig.options.mark_name = "mark".into();
+    rig.start(rig.listed - 1);
+    let term = rig.lead(0).await;
+    add_queue(&term, QUEUE).await;
+    prove(&term, 1..=1).await;
+    rig.whole().await;
+    let old = rig.snapshots();
+    prove(&term, 2..=3).await;
+    rig.whole().await;
+    let new = rig.snapshots();
+    rig.put_back(&old);
+    (rig, mark, new)
+}
+
+async fn assert_stays_halted(rig: &Rig, number: usize, last_id: BatchId) {
+    sleep(Duration::from_secs(30)).await;
+    assert!(rig.ledger(number).health().halt.is_some_and(|why| why.contains(&format!("--last-id {last_id}"))));
+    assert!(rig.ledger(number).bid().await.is_err() && rig.ledger(number).fresh().await.is_err());
+    let problem = admin::status(&rig.copies()).await.unwrap().problem.expect("the status fails");
+    assert!(problem.contains(&format!("--last-id {last_id}")), "{problem}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_halt_outlasts_the_coordinator_that_found_it_and_ends_once_the_copies_are_back() {
+    let (mut rig, _, new) = gone_back_with_a_mark(3).await;
+    rig.start(2);
+    rig.options.mark = None;
+    (0..2).for_each(|number| drop(rig.start(number)));
+    rig.halt(0).await;
+    rig.stop(2);
+    assert_stays_halted(&rig, 0, 3).await;
+    rig.start_all();
+    assert_stays_halted(&rig, 1, 3).await;
+    assert!(admin::status(&Copies::new(rig.archive.clone()).with_pack_entries(4)).await.unwrap().problem.is_some());
+
+    rig.put_back(&new[..1]);
+    rig.start_all();
+    let term = rig.lead(0).await;
+    assert_proven(&term, 3).await;
+    prove(&term, 4..=12).await;
+    until("no evidence is left", async || rig.disks().all(|disk| disk.names("log/evidence").is_empty())).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn evidence_that_is_damaged_in_every_copy_still_halts_the_ledger() {
+    let (mut rig, ..) = gone_back_with_a_mark(1).await;
+    rig.start_all();
+    assert_stays_halted(&rig, 0, 3).await;
+    rig.stop_all();
+    rig.disks().for_each(|disk| disk.names("log/evidence").iter().for_each(|name| disk.ruin(name)));
+    rig.options.mark = None;
+    rig.start_all();
+    assert_stays_halted(&rig, 0, 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_mark_that_is_unreadable_damaged_or_missing_is_waited_for_and_not_overwritten() {
+    let spoilers: [fn(&Disk); 3] = [
+        |mark| mark.spoil(|_, _| Some(Spoil::Fail(Fault::Damaged))),
+        |mark| mark.ruin("mark"),
+        |mark| mark.objects.replace(Snapshot::new()),
+    ];
+    for spoil in spoilers {
+        let (rig, mark, _) = gone_back_with_a_mark(1).await;
+        let sound = mark.snapshot();
+        spoil(&mark);
+        let spoilt = mark.snapshot();
+        rig.start_all();
+        sleep(Duration::from_secs(30)).await;
+        assert!(rig.ledger(0).bid().await.err().unwrap().to_string().contains("--mark-file"));
+        assert_eq!(mark.snapshot(), spoilt);
+        mark.heal();
+        mark.objects.replace(sound);
+        assert_stays_halted(&rig, 0, 3).await;
+    }
+}
+
+/// Every copy was lost after id 5, and a restore has skipped only the ids up to 3. Returns what the copies held.
+async fn restored_too_low() -> (Rig, Term, Vec<Snapshot>, Arc<Disk>) {
+    let (rig, term) = Rig::led(3).await;
+    let early = rig.back_up().await;
+    prove(&term, 1..=5).await;
+    let late = rig.back_up().await;
+    rig.whole().await;
+    let lost = rig.snapshots();
+    rig.put_back(&vec![Snapshot::new(); 4]);
+    let term = rig.restore(&[&early], wishes(3, None)).await.unwrap();
+    rig.whole().await;
+    (rig, term, lost, late)
+}
+
+#[tokio::test(start_paused = true)]
+async fn ids_beyond_a_restore_halt_the_ledger_from_any_copy_until_the_next_restore() {
+    for source in ["mirror", "archive", "backup"] {
+        let (rig, _term, lost, late) = restored_too_low().await;
+        match source {
+            "mirror" => {
+                rig.stop(2);
+                rig.hosts[2].disk.objects.replace(lost[3].clone());
+                rig.start(2);
+            }
+            "archive" => rig.archive.objects.replace(lost[0].clone()),
+            _ => assert!(refusal(admin::add_abandoned(&rig.copies(), vec![late]).await).contains("--last-id 5")),
+        }
+        assert_stays_halted(&rig, 0, 5).await;
+        rig.start_all();
+        assert_stays_halted(&rig, 0, 5).await;
+        rig.stop_all();
+        assert!(refusal(rig.restore(&[], wishes(4, None)).await).contains("--last-id 5"));
+        let term = rig.restore(&[], wishes(5, None)).await.unwrap();
+        assert_eq!(save(&term, "next").await, Ok(Accepted::New(6)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_in_the_archives_place_serves_nobody_until_a_restore() {
+    let (rig, term) = Rig::led(1).await;
+    prove(&term, 1..=1).await;
+    let backup = rig.back_up().await;
+    rig.put_back(&[backup.snapshot(), Snapshot::new()]);
+    rig.start_all();
+    sleep(Duration::from_secs(30)).await;
+    assert!(rig.ledger(0).bid().await.err().unwrap().to_string().contains("it is a backup"));
+    assert!(admin::status(&rig.copies()).await.map_or(true, |status| status.problem.is_some()));
+    rig.stop_all();
+    let term = rig.restore(&[], wishes(2, None)).await.unwrap();
+    assert_eq!(save(&term, "next").await, Ok(Accepted::New(3)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slot_with_a_bad_bit_in_its_name_halts_nothing() {
+    for (mirrors, copy) in [(1, 0), (1, 1), (3, 0), (3, 2)] {
+        let (rig, term) = Rig::led(mirrors).await;
+        prove(&term, 1..=3).await;
+        rig.whole().await;
+        rig.stop_all();
+        let disk = rig.disks().nth(copy).unwrap();
+        let name = disk.names("log/").remove(0);
+        disk.edit(|objects| {
+            let object = objects.remove(&name).unwrap();
+            objects.insert(format!("{}1000003", &name[..name.len() - 7]), object);
+        });
+        rig.start_all();
+        let term = rig.lead(0).await;
+        prove(&term, 4..=4).await;
+        rig.whole().await;
+        assert_eq!(rig.fresh(0).await.state().progress(QUEUE).last_published, 4);
+    }
+}
