@@ -1,0 +1,34 @@
+# Evidence of a loss is stored, and a recovery reads all that survives
+
+## The problem
+
+Independent tests found over a dozen bugs around a restore, and most were one mistake. Something that showed a later id or a longer log had been seen, and was then forgotten, or was within reach, and was passed over.
+The seeded runs had missed those bugs, because their operator made no slip, and no coordinator restarted in a halt.
+
+## The decision
+
+**One type, `Evidence`, is a confirmed entry with the ids given out by then.** A mark, a coordinator's memory, an earlier version's mark, a backup's end and the abandoned entries of an era all become that type.
+One pure function, `Evidence::is_kept_by`, says whether a chain keeps it: the chain has the entry, or a later restore has skipped its ids. Whoever finds evidence that is not kept writes it to every copy, and each survey reads it.
+
+**One reading, `Pool::abandoned`, finds all that lies off a chain,** by hash, in slots, in packs and among what was set aside. The restore, `restore --from`, the status and the leader use it.
+
+## The options
+
+| Option | Result |
+|---|---|
+| Store the halt itself, and have a restore clear it | Rejected. A passing fault of reading has halted the ledger for a moment, and would then do so for good. A stored fact is judged anew, so the halt ends when the entry can be read again |
+| Carry the evidence in heartbeats, or in a mirror's head | Rejected. It would not outlast a restart of all, and a new message would break a rolling upgrade |
+| A folder of its own for the evidence | Built first. It cost each survey one more call to each copy. On a full link of 20 Mbit/s that was enough for a standby to accuse a sound leader. So the evidence lies under `log/`, in the listing that a survey makes anyway |
+| Every coordinator watches the archive for evidence | Built first. It broke the bound on an idle standby's calls. Now each watches its own disk, and only the leader the archive |
+| Salvage any proof that verifies, attested or not | Rejected. Such a proof may have lost its slot to a cancel, and the model refuses it (`FoundTakesUnproven`). A restore keeps it if the operator says that nobody cancelled |
+| Count every unattested id of a closed era as evidence | Rejected for the archive. A leader that a restore deposes can fill one more slot there, so a restore beside a running cluster would halt it. A mirror takes no such entry, so there it counts |
+| Stop a restore at any damage | Only for what a disk fails to read, since that may pass. Bytes with a wrong hash will not get better, so the plan names them |
+
+A restore still merges nothing. Waiting batches and settings beyond a hole are given up, and the plan names each queue whose settings or keys go back.
+
+## The test
+
+`crates/ledger/tests/simulation/recovery.rs` loses both groups, and plays an operator who gives too low an id or an old backup, repeats a restore, and brings disks and backups late. In each halt, coordinators restart, pause or are cut off,
+while the operator runs `mend`, `backup`, `init`, `mirrors` and `status`. Its referee reads the stored objects by itself.
+
+RESULTS
