@@ -115,7 +115,7 @@ fn init_says_which_members_it_waits_for() {
 
 #[tokio::test]
 async fn commands_use_each_data_dir_or_refuse_it() {
-    let mut cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
+    let cluster = Cluster::start(&format!("{TINY} --workers 1")).await;
     let three = "ledger init --archive other --data-dir a --data-dir b --data-dir c";
     assert!(succeeds(&mut cluster.tutti(three)).contains("3 coordinators"));
     cluster.prove(1).await;
