@@ -106,7 +106,12 @@ pub async fn new_archive(copies: &Copies) -> Result<Position> {
         return Err(Error::Refused("the archive holds entries of another ledger; give an empty place".into()));
     }
     // The next bidder adds the entries that are not attested yet.
-    let fill = async { copying.everything(Check::Contents).await.map(drop).and(copying.surviving_bodies().await) };
+    let fill = async {
+        // A fork's first entries name another ledger. The last one goes first, and shows whose an interrupted run's are.
+        let _always_closed = copying.place(&chain.last_slot(), false).await?;
+        let _bodies = copying.everything(Check::Contents).await?;
+        copying.surviving_bodies().await
+    };
     fill.await.map_err(|error| error.of(ARCHIVE))?;
     let object = Label { era: survey.restored(), ..label }.object();
     match labelled {

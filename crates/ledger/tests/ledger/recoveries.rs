@@ -280,3 +280,33 @@ async fn no_mirror_may_go_while_the_one_that_stays_lacks_a_body() {
     admin::set_mirrors(&rig.copies(), 1).await.unwrap();
     assert_eq!(rig.hosts[0].disk.names("bodies/").len(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a cancel denies a proof")]
+async fn a_cancel_that_only_a_backup_has_denies_no_proof_of_a_ledger_that_left_no_trace() {
+    assert!(!denies_a_proof(false).await, "known issue: a cancel denies a proof");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_forks_new_archive_fails_at_any_failed_write_and_can_be_run_again() {
+    let (live, term) = Rig::led(1).await;
+    save(&term, "waits").await.unwrap();
+    let fork = Wishes { fork: Some((LedgerId { made_ms: 2, random: 2 }, 1)), now_ms: 5, ..Wishes::default() };
+    let rig = Rig::stopped(1, 4);
+    let _term = rig.restore(&[&live.back_up().await], fork).await.unwrap();
+    rig.whole().await;
+    for nth in 0.. {
+        rig.put_back(&nothing()[..1]);
+        let writes = AtomicU64::new(0);
+        rig.archive.spoil(move |kind, _| (kind == Kind::Write && writes.fetch_add(1, SeqCst) >= nth).then(down));
+        let is_done = admin::new_archive(&rig.stopped_copies().await).await.is_ok();
+        rig.archive.heal();
+        if !is_done {
+            admin::new_archive(&rig.stopped_copies().await).await.unwrap();
+        }
+        assert_eq!(rig.archive.names("bodies/").len(), 2);
+        if is_done {
+            break;
+        }
+    }
+}
