@@ -36,9 +36,15 @@ pub async fn mend(copies: &Copies) -> Result<()> {
             copying.last_pack(Check::Contents).await?;
             let _bodies = copying.everything(Check::Names).await?;
             copying.replace_rival_packs().await?;
-            copying.surviving_bodies().await
+            copying.surviving_bodies().await?;
+            Ok(survey)
         };
-        result = result.and(mending.await.map_err(|error: Error| error.of(&name)));
+        // A copy that was not heard may have what this one still lacks.
+        let mended = mending.await.map_err(|error: Error| error.of(&name)).and_then(|mut survey| {
+            let silent = survey.silent.pop_first().map(|(number, error)| error.of(&mirror_name(number)));
+            survey.archive.and(silent.map_or(Ok(()), Err))
+        });
+        result = result.and(mended);
     }
     let silent = (0..MIRRORS_MAX).find(|&number| named.has(number) && !copies.numbers().has(number));
     let unmended =

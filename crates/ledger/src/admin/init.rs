@@ -11,6 +11,7 @@ use tutti_records::{BatchId, BodyRef, Edit, LastIds, LedgerId, Restore, Seed, Up
 use tutti_store::{BODIES, Store};
 
 use super::reach::{confirmed, identify, label};
+use super::strict::Strict;
 use crate::body::{CHUNK_BYTES, CHUNKS_AT_ONCE, Seal};
 use crate::calls::Head;
 use crate::chain::{Chain, Tip};
@@ -100,8 +101,11 @@ pub async fn new_archive(copies: &Copies) -> Result<Position> {
     if !chain.tip.needs.is_met_by(survey.mirrors.keys().copied().collect()) {
         return Err(survey.too_few(chain.tip.needs));
     }
+    let heard = copies.mirrors.iter().filter(|link| survey.mirrors.contains_key(&link.number));
+    let heard = heard.map(|link| Strict::unless_lost(&copies, mirror_name(link.number), link.store()));
+    let sources = Sources::new(heard.collect(), copies.pack_entries);
     // A late write may have landed in the emptied archive. A rival to an attested entry is a loser, and is set aside.
-    let copying = Copying { open_era: u64::MAX, ..Copying::new(&chain, &survey.sources, copies.archive.clone()) };
+    let copying = Copying { open_era: u64::MAX, ..Copying::new(&chain, &sources, copies.archive.clone()) };
     if label::owner_of_entries(&*copying.target).await?.is_some_and(|owner| owner != label.ledger) {
         return Err(Error::Refused("the archive holds entries of another ledger; give an empty place".into()));
     }
@@ -110,7 +114,14 @@ pub async fn new_archive(copies: &Copies) -> Result<Position> {
         // A fork's first entries name another ledger. The last one goes first, and shows whose an interrupted run's are.
         let _always_closed = copying.place(&chain.last_slot(), false).await?;
         let _bodies = copying.everything(Check::Contents).await?;
-        copying.surviving_bodies().await
+        copying.surviving_bodies().await.map_err(|error| match error {
+            Error::BodyLost { .. } => Error::Refused(
+                "a mirror has failed to read a waiting batch's body, and no other has it. Try again, or give --lost if it is \
+                 gone for good"
+                    .into(),
+            ),
+            error => error,
+        })
     };
     fill.await.map_err(|error| error.of(ARCHIVE))?;
     let object = Label { era: survey.restored(), ..label }.object();

@@ -12,7 +12,6 @@ use super::strict::Strict;
 use crate::abandoned::Pool;
 use crate::chain::Chain;
 use crate::copies::{ARCHIVE, Copies, mirror_name};
-use crate::copying::Bounded;
 use crate::entry::{Entry, Mark, Slot};
 use crate::error::{Error, Result};
 use crate::evidence::{self, Evidence};
@@ -83,9 +82,7 @@ impl Gathered {
         store: Arc<dyn Store>,
         copies: &Copies,
     ) -> Result<Vec<Mark>> {
-        let store = Bounded(store);
-        let store: Arc<dyn Store> =
-            if copies.has_lost_mirrors { Arc::new(store) } else { Arc::new(Strict { store, name: name.clone() }) };
+        let store = Strict::unless_lost(copies, name.clone(), store);
         let read = async {
             let label = match label::get(&*store).await?.label() {
                 Some(label) => Some(label),

@@ -1,19 +1,31 @@
-//! A copy whose failed reads a restore does not take for damage. A disk that fails a read now may serve it later.
+//! A copy whose failed reads a command does not take for damage. A disk that fails a read now may serve it later.
+
+use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use tutti_store::{BODIES, Fault, Store};
 
+use crate::copies::Copies;
 use crate::copying::Bounded;
 use crate::layout::{self, Part, Position};
 
 /// A body or a pack's entries that the disk cannot read count as silence, so they stop a command if no other copy has them.
 pub struct Strict {
-    pub store: Bounded,
-    pub name: String,
+    store: Bounded,
+    name: String,
 }
 
 impl Strict {
+    /// The copy of this name, which is strict unless the operator has called what cannot be read lost.
+    pub fn unless_lost(copies: &Copies, name: String, store: Arc<dyn Store>) -> Arc<dyn Store> {
+        if copies.has_lost_mirrors {
+            Arc::new(Bounded(store))
+        } else {
+            Arc::new(Strict { store: Bounded(store), name })
+        }
+    }
+
     pub fn fault(copy: &str, name: &str) -> Fault {
         let object = if name.starts_with(BODIES) { "a waiting batch's body" } else { name };
         Fault::Down(format!("{copy} fails to read {object}. Try again, or give --lost if that is gone for good"))

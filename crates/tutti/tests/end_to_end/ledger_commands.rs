@@ -121,7 +121,7 @@ async fn commands_use_each_data_dir_or_refuse_it() {
     cluster.prove(1).await;
     cluster.end_all("").await;
     let disk = cluster.data_dir("coordinator-0");
-    fails_saying(cluster.ledger("restore --last-id 1 --yes --data-dir").arg(&disk), "would not be read");
+    fails_saying(cluster.ledger("restore --last-id 1 --yes").arg("--data-dir").arg(&disk), "would not be read");
 
     let settings = "[ledger]\narchive = 'archive'\ncredentials = 'credentials'\ncoordinators = ['127.0.0.1:1']\n";
     std::fs::write(cluster.dir().join("settings.toml"), settings).unwrap();
