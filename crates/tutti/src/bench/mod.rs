@@ -88,7 +88,7 @@ pub struct Options {
     // Shows what a fleet can do when its rollups take turns: eight queues kept the minute, against five that arrive
     // together. Off, since admission assumes the worst case. Turn it on to model senders that are really spread out:
     // journal/queues.md.
-    #[arg(long, requires_all = ["every", "queues"], conflicts_with_all = ["scenario", "fault", "queue", "files"])]
+    #[arg(long, requires_all = ["every", "queues"], conflicts_with_all = ["scenario", "scale", "calm", "fault", "queue", "files"])]
     stagger: bool,
     /// Fill batches over this time, at an uneven rate, sending each as it fills. Their waits count from their seals
     // Measures batches that are sent while they fill, which wait 0.65 to 0.75 times as long from the end of their
