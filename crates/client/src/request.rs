@@ -19,7 +19,7 @@ pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(750);
 /// healthy link.
 const UPLOAD_BYTES_PER_S: f64 = 10e6;
 /// More than the coordinators that one upload is likely to lose.
-const FAILED_RESUMES_MAX: u32 = 4;
+const FAILED_RESUMES_MAX: u32 = 3;
 
 pub(crate) struct Request {
     pub method: Method,
