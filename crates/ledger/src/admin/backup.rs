@@ -27,6 +27,8 @@ use crate::view::View;
 use crate::waiting::{PATIENCE, RETRY_PAUSE, within};
 
 const BACKUP: &str = "the backup";
+const LACKS_A_BODY: &str = "the backup lacks the body of a waiting batch, which no copy could give. If the cluster was killed, \
+                            name its mirrors too";
 /// An object that is written to the backup, and looked for in the archive.
 const PROBE: &str = "backup-probe";
 /// How often a backup looks again for the `Note` that attests the log's last change.
@@ -38,7 +40,7 @@ const ROUNDS_PER_ENTRIES: usize = 4;
 /// Brings `out` up to the ledger's last attested entry, and reads all that `out` had before.
 pub async fn backup(copies: &Copies, out: Arc<dyn Store>) -> Result<View> {
     let copies = copies.of_ledger(identify(copies).await?.ledger);
-    advance(&copies, &Log::new(copies.sources(), None), &out, None).await
+    advance(&copies, &Log::new(copies.sources(), None), &out, &mut None).await
 }
 
 /// Keeps `out` up with the ledger, and tells the result of each round.
@@ -57,17 +59,14 @@ pub async fn follow(
     };
     let (log, mut whole_at) = (Log::new(copies.sources(), None), None);
     loop {
-        let result = advance(&copies, &log, &out, whole_at).await;
-        whole_at = result.as_ref().map_or(whole_at, |view| Some(view.chain.head()));
-        told(result.as_ref());
+        told(advance(&copies, &log, &out, &mut whole_at).await.as_ref());
         sleep(every).await;
     }
 }
 
 /// Succeeds only if `out` is whole, and the copies have just shown that it lacks no confirmed change. `whole_at` is where
 /// it ended when that last held.
-async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, whole_at: Option<Mark>) -> Result<View> {
-    let check = if whole_at.is_some() { Check::Names } else { Check::Contents };
+async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, whole_at: &mut Option<Mark>) -> Result<View> {
     let out: Arc<dyn Store> = Arc::new(Bounded(out.clone()));
     // The backup's end is read first, since another backup to the same place may be moving it.
     let end = backup_end(&*out).await.map_err(|fault| Error::from(fault).of(BACKUP))?;
@@ -77,8 +76,12 @@ async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, whole_at: Opt
     if end.is_none() {
         refuse_own_copy(copies, &*out).await.map_err(|error| error.of(BACKUP))?;
     }
-    refuse_stranger(&survey, &chain, &*out, end).await.map_err(|error| error.of(BACKUP))?;
-    if [end, whole_at] == [Some(chain.head()); 2] {
+    // A place that has lost its label has been emptied, whatever was written there afterwards.
+    if refuse_stranger(&survey, &chain, &*out, end).await.map_err(|error| error.of(BACKUP))? {
+        *whole_at = None;
+    }
+    let check = if whole_at.is_some() { Check::Names } else { Check::Contents };
+    if [end, *whole_at] == [Some(chain.head()); 2] {
         return is_current.map(|()| View::offline(chain, survey.sources, None));
     }
     // Each round must be quicker than the last, or batches are published faster than their bodies are copied.
@@ -100,15 +103,19 @@ async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, whole_at: Opt
         }
         (survey, chain) = (later_survey, later);
     }
-    if !matches!(bodies, Err(Error::BodyLost { .. })) {
-        bodies.clone().map_err(|error| error.of(BACKUP))?;
+    let copying = Copying::new(&chain, &survey.sources, out);
+    let packs = copy(&copying, check, end.min(*whole_at)).await.map_err(|error| error.of(BACKUP))?;
+    // The bodies of the earlier end have gone, and may have made room.
+    if bodies.is_err() {
+        bodies = copying.more_bodies(check, &mut copied).await;
     }
-    let packs = copy(&Copying::new(&chain, &survey.sources, out), check, end.min(whole_at))
-        .await
-        .map_err(|error| error.of(BACKUP))?;
+    copying.heading().await.map_err(|error| error.of(BACKUP))?;
     packs.map_err(|lost| Error::Refused(format!("the backup is not whole, since {lost}")))?;
-    bodies
-        .map_err(|_| Error::Refused("the backup lacks the body of a waiting batch, which no copy could give. If the cluster was killed, name its mirrors too".into()))?;
+    bodies.map_err(|error| match error {
+        Error::BodyLost { .. } => Error::Refused(LACKS_A_BODY.into()),
+        error => error.of(BACKUP),
+    })?;
+    *whole_at = Some(chain.head());
     is_current.map(|()| View::offline(chain, survey.sources, None))
 }
 
@@ -219,15 +226,15 @@ async fn refuse_own_copy(copies: &Copies, out: &dyn Store) -> Result<()> {
     Ok(())
 }
 
-/// Labels an empty place, and refuses one that holds anything but a part of this chain.
-async fn refuse_stranger(survey: &Survey, chain: &Chain, out: &dyn Store, end: Option<Mark>) -> Result<()> {
-    out.create(LABEL, chain.label().object()).await?;
+/// Labels an empty place, and refuses one that holds anything but a part of this chain. True if it was empty.
+async fn refuse_stranger(survey: &Survey, chain: &Chain, out: &dyn Store, end: Option<Mark>) -> Result<bool> {
+    let was_empty = out.create(LABEL, chain.label().object()).await?;
     if crate::label::get(out).await?.label().is_some_and(|label| label.ledger != chain.label().ledger) {
         return Err(Error::Refused("--out holds another ledger; give an empty place".into()));
     }
     match end {
         Some(end) if !survey.sources.is_on(chain, end).await? => Err(off_the_chain()),
-        _ => Ok(()),
+        _ => Ok(was_empty),
     }
 }
 

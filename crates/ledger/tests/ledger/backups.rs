@@ -385,3 +385,47 @@ async fn a_follower_keeps_up_with_quick_batches_while_a_copy_is_silent() {
         .await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_follower_whose_place_is_emptied_at_any_write_fills_it_again() {
+    for writes in 0..12 {
+        let (rig, term) = Rig::led(1).await;
+        prove(&term, 1..=20).await;
+        let out = Arc::<Disk>::default();
+        follow_while(&rig.copies(), &out, async |rounds| {
+            assert_eq!(next_rounds_succeed(rounds).await, [true; 2]);
+            let (count, objects) = (AtomicU64::new(0), out.objects.clone());
+            out.spoil(move |kind, _| {
+                if kind == Kind::Write && count.fetch_add(1, SeqCst) == writes {
+                    objects.replace(Snapshot::new());
+                }
+                None
+            });
+            save(&term, "waits").await.unwrap();
+            assert!(next_rounds_succeed(rounds).await[1]);
+        })
+        .await;
+        out.heal();
+        rig.put_back(&nothing());
+        let view = rig.restore(&[&out], wishes(21, Some(Waiting::Prove))).await.unwrap().view();
+        assert_eq!(view.outcomes(QUEUE, 1..21).await.unwrap().len(), 20, "{writes}");
+        assert_eq!(view.body(QUEUE, 21).await, Ok(("waits".into(), SEED)), "{writes}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_needs_room_for_only_one_backlog() {
+    let (rig, term) = Rig::led(1).await;
+    save(&term, "first").await.unwrap();
+    let out = rig.back_up().await;
+    let (room, objects) = (out.names("bodies/").len(), out.objects.clone());
+    out.spoil(move |kind, name| {
+        let is_full = objects.snapshot().keys().filter(|name| name.contains("bodies/")).count() >= room;
+        let is_new = name.contains("bodies/") && !objects.snapshot().contains_key(name);
+        (kind == Kind::Write && is_new && is_full).then_some(Spoil::Fail(Fault::Full))
+    });
+    publish(&term, 1).await;
+    save(&term, "second").await.unwrap();
+    let view = admin::backup(&rig.copies(), out).await.unwrap();
+    assert_eq!(view.state().progress(QUEUE).last_accepted, 2);
+}
