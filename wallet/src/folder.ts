@@ -7,7 +7,7 @@
 //
 // The files of JSON have a checksum, unless they are older than that rule.
 
-import { readdir, stat } from "node:fs/promises";
+import { readdir, rm, stat } from "node:fs/promises";
 import { join, resolve } from "node:path";
 import { type Address, toHex } from "viem";
 import { z } from "zod";
@@ -77,6 +77,10 @@ export class Folder {
 
   saveNote(keyNumber: number, note: Note): Promise<void> {
     return this.save(`key-${keyNumber}.json`, note);
+  }
+
+  forgetNote(keyNumber: number): Promise<void> {
+    return rm(join(this.path, `key-${keyNumber}.json`), { force: true });
   }
 
   async nonce(index: number): Promise<number> {

@@ -26,6 +26,9 @@ const SIGNER_TIMEOUT_MS = 600_000;
 /** EIP-1193's code. */
 const USER_REJECTED = 4001;
 
+/** The signer's user has said no, so nothing is signed. */
+export class Denied extends Problem {}
+
 export interface Unsigned {
   chainId: number;
   to: Address;
@@ -71,9 +74,7 @@ export async function ownerOfSigner(url: URL): Promise<Owner> {
     send: (transaction) => ask("eth_sendTransaction", transaction).catch(blameSigner) as Promise<Hash>,
     async sign(transaction) {
       const answer = await ask("eth_signTransaction", transaction).catch((error: unknown) => {
-        const { code, details } = causeOf(error, RpcRequestError) ?? {};
-        const isDenied = code === USER_REJECTED || /denied|rejected/i.test(details ?? "");
-        if (isDenied || causeOf(error, TimeoutError)) blameSigner(error);
+        if (isDenial(error) || causeOf(error, TimeoutError)) blameSigner(error);
       });
       // Clef and geth put the bytes in a field.
       const raw = ((answer as { raw?: Hex } | undefined)?.raw ?? answer) as `0x02${string}`;
@@ -92,5 +93,11 @@ export async function ownerOfSigner(url: URL): Promise<Owner> {
 }
 
 function blameSigner(error: unknown): never {
-  throw new Problem(`the signer ${failureIn(error)}`);
+  throw new (isDenial(error) ? Denied : Problem)(`the signer ${failureIn(error)}`);
+}
+
+/** Clef has no code for this. Other words, such as "rejected", may be those of a node that has seen the transaction. */
+function isDenial(error: unknown): boolean {
+  const { code, details = "" } = causeOf(error, RpcRequestError) ?? {};
+  return code === USER_REJECTED || /request denied|user (denied|rejected)/i.test(details);
 }

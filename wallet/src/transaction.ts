@@ -8,7 +8,7 @@ import { type Hash, keccak256, TransactionNotFoundError, type TransactionReceipt
 
 import type { Folder, Sent } from "./folder.js";
 import { type Block, failureIn, type Node, Unanswered } from "./node.js";
-import type { Owner, Unsigned } from "./owner.js";
+import { Denied, type Owner, type Unsigned } from "./owner.js";
 import { Problem, tell } from "./problem.js";
 import type { Rollup, State } from "./rollup.js";
 
@@ -42,8 +42,12 @@ export class Transaction {
     if (await this.signAndSend(this.sent)) return;
     const { owner, sent } = this;
     await this.save(sent);
-    const hash = await owner.send?.(this.unsigned(sent)).catch(({ message }: Error) => {
-      throw new Problem(`${message}. Its transaction may still take effect, until another uses nonce ${sent.nonce}`);
+    const hash = await owner.send?.(this.unsigned(sent)).catch(async (error: Error) => {
+      if (error instanceof Denied && sent.hashes.length === 0) await this.close(false);
+      if (error instanceof Denied) throw error;
+      throw new Problem(
+        `${error.message}. Its transaction may still take effect, until another uses nonce ${sent.nonce}`,
+      );
     });
     if (!hash) throw new Problem("the signer names no transaction. If it has sent one, that may still take effect");
     tell(`Sent the transaction ${hash}.`);

@@ -67,6 +67,25 @@ describe("the wallet's records", { concurrency: true }, () => {
     }
   });
 
+  it("keep their key number if the signer's user refuses a sign-up", PATIENT, async (test) => {
+    const { chain, alice, as } = await stage(test);
+    await as("alice").succeeds("tutti-wallet sign-up 1");
+    const signer = await Relay.start(chain.url);
+    for (const refused of ["eth_signTransaction", "eth_sendTransaction"]) {
+      signer.answer = async ({ method, params }) => {
+        if (method === "eth_accounts") return { result: [alice.address] };
+        if (method === "eth_signTypedData_v4")
+          return { result: await alice.signTypedData(JSON.parse(`${params?.[1]}`)) };
+        return {
+          error: method === refused ? { code: 4001, message: "no" } : { code: -32601, message: "no such method" },
+        };
+      };
+      const user = as("alice").with({ TUTTI_KEY_FILE: "", TUTTI_WALLET_SIGNER_URL: signer.url });
+      await user.fails("tutti-wallet sign-up 1 --key-number 1", /the signer answers "no"\n$/);
+      assert.match(await as("alice").succeeds("tutti-wallet balance"), /^Account +1:/);
+    }
+  });
+
   it("count an operation only once its result is out", PATIENT, async (test) => {
     const { treasury, sequencer, as } = await stage(test);
     await as("alice").succeeds("tutti-wallet sign-up 1");

@@ -5,6 +5,7 @@ import type { Address } from "viem";
 import { REFUSALS } from "../abi.js";
 import { ether } from "../input.js";
 import { readRecord } from "../operation.js";
+import { Denied } from "../owner.js";
 import { Problem, tell } from "../problem.js";
 import type { State } from "../rollup.js";
 import { type Call, type Steps, send } from "../sending.js";
@@ -33,6 +34,10 @@ export async function signUp(wallet: Wallet, amount: bigint, wait: boolean): Pro
       await folder.saveNote(keyNumber, { x });
       tell(`Signing up with ${ether(amount)}, and a fee of ${ether(fee)}.`);
     },
+  }).catch(async (error: unknown) => {
+    // The note would make this key number the default.
+    if (error instanceof Denied && !note) await folder.forgetNote(keyNumber);
+    throw error;
   });
   await wallet.remember({ x, index });
   console.log(wallet.recipient(index));
