@@ -1,8 +1,8 @@
 //! Finds the packed entry that has an id or an idempotency key. The cache is built from the packs' indexes, and is built again
 //! whenever it is in doubt.
 //!
-//! A row holds many subjects, so that a build writes few rows. A key that seemed absent would get a second id. So each row
-//! names the next row's key, under a checksum, and a row is absent only if a sound row passes over it.
+//! A row holds many subjects, so that a build writes few rows. A key that seemed absent would get a second id, so
+//! [`Rows`] proves each absence.
 //!
 //! | A row's key | The row |
 //! |---|---|
@@ -10,16 +10,15 @@
 //! | The first two bytes of an idempotency key's hash | More bytes of each hash, with its entry's position |
 //! | A pack's first position | The pack's last entry, which vouches for the pack's index |
 
-use std::error::Error as AnyError;
+use std::collections::hash_map::Entry;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use redb::Builder;
 use redb::backends::InMemoryBackend;
-use redb::{Builder, Database, Durability, ReadableDatabase, ReadableTable, Table, TableDefinition};
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
 use tutti_records::{Digest, Subject, digest};
 
 use crate::chain::Chain;
@@ -30,28 +29,13 @@ use crate::label::Label;
 use crate::layout::Position;
 use crate::object::{decode, encode};
 use crate::pack::{Index, SubjectRef};
+use crate::rows::{Failure, Key, Rows};
 use crate::sources::Sources;
 use crate::waiting::Signal;
 
-type Key = [u8; 24];
-type Failure = Box<dyn AnyError + Send + Sync>;
-
-const ROWS: TableDefinition<&Key, &[u8]> = TableDefinition::new("subjects");
-/// The row with this key holds the last entry that the cache covers. It holds none while the cache is being filled.
-const FIRST: Key = [0; 24];
-const BEYOND: Key = [0xff; 24];
-const CHECKSUM_BYTES: usize = 8;
 const MEMORY_BYTES: usize = 32 << 20;
 /// A transaction takes no more indexes once it has this much to add. Each rewrites nearly every row of idempotency keys.
 const ADDED_BYTES_MAX: usize = 32 << 20;
-
-#[derive(Serialize, Deserialize)]
-struct Row {
-    next: Key,
-    mark: Option<Mark>,
-    /// Any number of [`Item`]s, one after another.
-    items: Bytes,
-}
 
 /// The part of a subject that its row's key leaves out, and an entry that has the subject.
 type Item<'a> = (&'a [u8], Position);
@@ -59,7 +43,7 @@ type Item<'a> = (&'a [u8], Position);
 /// What one transaction adds to the rows.
 #[derive(Default)]
 struct Additions {
-    rows: FxHashMap<Key, (Option<Mark>, Vec<u8>)>,
+    rows: FxHashMap<Key, Vec<u8>>,
     bytes: usize,
     queues: QueueHashes,
 }
@@ -67,7 +51,7 @@ struct Additions {
 pub struct Cache {
     /// Without a file, the cache is in memory, and uses no thread.
     file: Option<PathBuf>,
-    database: Mutex<Option<Arc<Database>>>,
+    rows: Mutex<Option<Arc<Rows>>>,
     filling: tokio::sync::Mutex<()>,
     /// The label of the chain that the cache has been checked against, and how far the cache covers that chain.
     pub covered: Signal<Option<(Label, Position)>>,
@@ -75,7 +59,7 @@ pub struct Cache {
 
 impl Cache {
     pub fn new(file: Option<PathBuf>) -> Cache {
-        Cache { file, database: Mutex::default(), filling: Default::default(), covered: Signal::default() }
+        Cache { file, rows: Mutex::default(), filling: Default::default(), covered: Signal::default() }
     }
 
     pub fn covers(covered: &Option<(Label, Position)>, chain: &Chain) -> bool {
@@ -88,16 +72,19 @@ impl Cache {
     pub async fn look_up(&self, subjects: &[Subject], sources: &Sources) -> Result<Vec<Option<Mark>>> {
         let (mut queues, pack_entries) = (QueueHashes::default(), sources.pack_entries);
         let keys = Vec::from_iter(subjects.iter().map(|subject| key_of(subject.into(), &encode(subject), &mut queues)));
-        let places = self.with_database(move |database| {
-            let rows = database.begin_read()?.open_table(ROWS)?;
-            if row_at_or_before(&rows, &FIRST)?.1.mark.is_none() {
-                return Ok(None);
-            }
-            let places = keys.iter().map(|(key, rest, length)| place_of(&rows, key, &rest[..*length], pack_entries));
-            Ok(Some(places.collect::<Result<Vec<_>, _>>()?))
+        let rows = self.rows.lock().clone().filter(|rows| rows.last.is_some()).ok_or_else(being_built)?;
+        let places = self.run(move || {
+            let mut read = FxHashMap::default();
+            let mut row_at = |key: Key| match read.entry(key) {
+                Entry::Occupied(row) => Ok(Bytes::clone(row.get())),
+                Entry::Vacant(place) => Ok(place.insert(rows.get(&key)?).clone()),
+            };
+            let places =
+                keys.iter().map(|(key, rest, length)| place_of(&mut row_at, *key, &rest[..*length], pack_entries));
+            places.collect::<Result<Vec<_>, _>>()
         });
         let (mut marks, mut index) = (Vec::new(), None::<Index>);
-        for place in places.await?.ok_or_else(being_built)? {
+        for place in places.await? {
             let Some((position, last)) = place else {
                 marks.push(None);
                 continue;
@@ -117,16 +104,16 @@ impl Cache {
         else {
             return Ok(());
         };
-        let mut last = self.open().await?;
-        if let Some(mark) = last
-            && !sources.is_on(chain, mark).await?
-        {
-            last = None;
-        }
-        if last.is_none() {
+        let mut rows = self.open().await?;
+        let is_on_chain = match rows.last {
+            Some(last) => sources.is_on(chain, last).await?,
+            None => false,
+        };
+        if !is_on_chain {
             self.covered.set(None);
-            self.with_database(clear).await?;
+            rows = self.replace(rows, Rows::cleared).await?;
         }
+        let last = rows.last;
         let mut indexes = Indexes::new(sources, Some(base), last.map_or(Position::default(), |it| it.position.plus(1)));
         while !indexes.has_ended() {
             let mut additions = Additions::default();
@@ -136,10 +123,11 @@ impl Cache {
                 additions.take(&index, last)?;
             }
             let covers = indexes.has_ended().then_some(base);
-            self.with_database(move |database| add(database, additions, covers)).await?;
+            rows = self.replace(rows, move |rows| rows.extended(additions.rows, covers)).await?;
         }
-        self.covered.set(Some((chain.label(), base.position)));
-        Ok(())
+        // A look-up may have thrown the rows away meanwhile.
+        let current = self.rows.lock();
+        current.as_ref().map(|_| self.covered.set(Some((chain.label(), base.position)))).ok_or_else(being_built)
     }
 
     /// Waits for the end of any attempt to fill the cache.
@@ -147,34 +135,33 @@ impl Cache {
         drop(self.filling.lock().await);
     }
 
-    /// Opens the database, or makes a new one, and returns the last entry that it covers.
-    async fn open(&self) -> Result<Option<Mark>> {
-        let last =
-            |database: &Database| Ok(row_at_or_before(&database.begin_read()?.open_table(ROWS)?, &FIRST)?.1.mark);
-        if self.database.lock().is_none() {
-            let file = self.file.clone();
-            let opened = self.run(move || {
-                let mut builder = Builder::new();
-                builder.set_cache_size(MEMORY_BYTES);
-                let is_new = file.as_ref().is_none_or(|file| !file.exists());
-                let database = match file {
-                    Some(file) => builder.create(file)?,
-                    None => builder.create_with_backend(InMemoryBackend::new())?,
-                };
-                if is_new { clear(&database).map(|()| database) } else { Ok(database) }
-            });
-            let database = Arc::new(opened.await?);
-            *self.database.lock() = Some(database);
+    /// Opens the database, or makes a new one.
+    async fn open(&self) -> Result<Arc<Rows>> {
+        if let Some(rows) = self.rows.lock().clone() {
+            return Ok(rows);
         }
-        self.with_database(last).await
+        let file = self.file.clone();
+        let opened = self.run(move || {
+            let mut builder = Builder::new();
+            builder.set_cache_size(MEMORY_BYTES);
+            Rows::open(Arc::new(match file {
+                Some(file) => builder.create(file)?,
+                None => builder.create_with_backend(InMemoryBackend::new())?,
+            }))
+        });
+        let rows = Arc::new(opened.await?);
+        Ok(self.rows.lock().insert(rows).clone())
     }
 
-    async fn with_database<T: Send + 'static>(
+    /// Writes the next version of the rows. Look-ups read the last one meanwhile.
+    async fn replace(
         &self,
-        work: impl FnOnce(&Database) -> Result<T, Failure> + Send + 'static,
-    ) -> Result<T> {
-        let database = self.database.lock().clone().ok_or_else(being_built)?;
-        self.run(move || work(&database)).await
+        rows: Arc<Rows>,
+        write: impl FnOnce(&Rows) -> Result<Rows, Failure> + Send + 'static,
+    ) -> Result<Arc<Rows>> {
+        let next = Arc::new(self.run(move || write(&rows)).await?);
+        self.rows.lock().as_mut().map(|rows| *rows = next.clone()).ok_or_else(being_built)?;
+        Ok(next)
     }
 
     /// After any failure the cache is thrown away. A damaged page can make redb panic.
@@ -188,13 +175,17 @@ impl Cache {
             Err(failure) => failure,
         };
         tracing::warn!("the ledger's cache cannot be used, and will be built again: {failure}");
-        let database = self.database.lock().take();
+        // Both go before any wait, since the caller may be dropped at one.
+        let rows = {
+            let mut rows = self.rows.lock();
+            self.covered.set(None);
+            rows.take()
+        };
         if let Some(file) = self.file.clone() {
-            let discard = move || std::fs::remove_file(file).map(|()| drop(database));
+            let discard = move || std::fs::remove_file(file).map(|()| drop(rows));
             // The next attempt reports a file that could not be removed.
             drop(tokio::task::spawn_blocking(discard).await);
         }
-        self.covered.set(None);
         Err(Error::Unavailable(format!("the cache in --data-dir cannot be used: {failure}")))
     }
 }
@@ -205,12 +196,12 @@ pub fn being_built() -> Error {
 
 impl Additions {
     fn take(&mut self, index: &Index, last: Mark) -> Result<()> {
-        self.rows.entry(key_of_pack(index.first)).or_default().0 = Some(last);
+        self.rows.insert(key_of_pack(index.first), encode(&last).into());
         let visited = index.visit_subjects(|subject, bytes, position| {
             let (key, rest, length) = key_of(subject, bytes, &mut self.queues);
             let (item, mut buffer): (Item, _) = ((&rest[..length], position), [0; 64]);
             let item = postcard::to_slice(&item, &mut buffer).expect("an item has at most 42 bytes");
-            self.rows.entry(key).or_default().1.extend_from_slice(item);
+            self.rows.entry(key).or_default().extend_from_slice(item);
             self.bytes += item.len();
         });
         visited.map_err(|_| Error::Unavailable(format!("the index of the pack {} cannot be decoded", index.first)))
@@ -249,68 +240,50 @@ fn key_of_pack(first: Position) -> Key {
 
 /// The position of the latest entry that has a subject, and the last entry of that pack.
 fn place_of(
-    rows: &impl ReadableTable<&'static Key, &'static [u8]>,
-    key: &Key,
+    row_at: &mut impl FnMut(Key) -> Result<Bytes, Failure>,
+    key: Key,
     rest: &[u8],
     pack_entries: u64,
 ) -> Result<Option<(Position, Mark)>, Failure> {
-    let row_at = |key: &Key| row_at_or_before(rows, key).map(|(found, row)| (found == *key).then_some(row));
-    let Some(row) = row_at(key)? else { return Ok(None) };
-    let (mut items, mut latest) = (&row.items[..], None);
+    let row = row_at(key)?;
+    let (mut items, mut latest) = (&row[..], None);
     while !items.is_empty() {
         let ((found, position), others) = postcard::take_from_bytes::<Item>(items)?;
         (items, latest) = (others, latest.max((found == rest).then_some(position)));
     }
     let Some(position) = latest else { return Ok(None) };
-    let last = row_at(&key_of_pack(position.pack(pack_entries)))?.and_then(|row| row.mark);
+    let last = decode(&row_at(key_of_pack(position.pack(pack_entries)))?);
     Ok(Some((position, last.ok_or("a pack's row is missing")?)))
 }
 
-fn checksum(key: &Key, row: &[u8]) -> [u8; CHECKSUM_BYTES] {
-    *blake3::Hasher::new().update(key).update(row).finalize().as_bytes().first_chunk().expect("a hash is longer")
-}
+#[cfg(test)]
+mod tests {
+    use tutti_records::LedgerId;
 
-/// The row with this key, or else the row that passes over it.
-fn row_at_or_before(rows: &impl ReadableTable<&'static Key, &'static [u8]>, key: &Key) -> Result<(Key, Row), Failure> {
-    let (found, value) = rows.range(..=key)?.next_back().ok_or("its first row is missing")??;
-    let (found, value) = (*found.value(), value.value());
-    let row = value.split_last_chunk().filter(|(row, sum)| checksum(&found, row) == **sum);
-    let row = row.and_then(|(row, _)| decode::<Row>(row)).filter(|row| found <= *key && *key < row.next);
-    Ok((found, row.ok_or("a row is damaged or missing")?))
-}
+    use super::*;
 
-fn put(rows: &mut Table<&Key, &[u8]>, key: &Key, row: &Row) -> Result<(), Failure> {
-    let row = encode(row);
-    rows.insert(key, &*[&row[..], &checksum(key, &row)].concat())?;
-    Ok(())
-}
-
-fn clear(database: &Database) -> Result<(), Failure> {
-    let transaction = database.begin_write()?;
-    transaction.delete_table(ROWS)?;
-    put(&mut transaction.open_table(ROWS)?, &FIRST, &Row { next: BEYOND, mark: None, items: Bytes::new() })?;
-    Ok(transaction.commit()?)
-}
-
-fn add(database: &Database, additions: Additions, covers: Option<Mark>) -> Result<(), Failure> {
-    let mut added = Vec::from_iter(additions.rows);
-    added.sort_unstable_by_key(|&(key, _)| key);
-    let mut transaction = database.begin_write()?;
-    transaction.set_durability(Durability::Immediate)?;
-    // Otherwise a start after a crash would read the whole file.
-    transaction.set_quick_repair(covers.is_some());
-    {
-        let mut rows = transaction.open_table(ROWS)?;
-        for (key, (mark, items)) in added {
-            let (before, row) = row_at_or_before(&rows, &key)?;
-            let (next, held) = (row.next, if before == key { row.items.clone() } else { Bytes::new() });
-            if before != key {
-                put(&mut rows, &before, &Row { next: key, ..row })?;
+    /// The pool has one thread, which a task holds while the look-up waits for the file to go.
+    #[test]
+    fn a_caller_that_is_dropped_while_the_cache_is_thrown_away_leaves_it_uncovered() {
+        let folder = tempfile::tempdir().unwrap();
+        let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).build().unwrap();
+        runtime.block_on(async {
+            let cache = Cache::new(Some(folder.path().join("cache.redb")));
+            cache.open().await.unwrap();
+            cache
+                .covered
+                .set(Some((Label { ledger: LedgerId { made_ms: 1, random: 1 }, era: 0 }, Position::default())));
+            let (_release, released) = std::sync::mpsc::channel::<()>();
+            let mut failing = Box::pin(cache.run::<()>(|| {
+                tokio::task::spawn_blocking(move || released.recv());
+                Err("damage".into())
+            }));
+            while cache.rows.lock().is_some() {
+                assert!(futures::poll!(&mut failing).is_pending());
+                tokio::task::yield_now().await;
             }
-            put(&mut rows, &key, &Row { next, mark, items: [&held[..], &items].concat().into() })?;
-        }
-        let first = row_at_or_before(&rows, &FIRST)?.1;
-        put(&mut rows, &FIRST, &Row { mark: covers, ..first })?;
+            drop(failing);
+            assert!(cache.covered.get().is_none());
+        });
     }
-    Ok(transaction.commit()?)
 }

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tutti_records::{Digest, Edit, LedgerId, Subject, digest};
 use tutti_store::{Fault, Store};
@@ -40,12 +41,26 @@ pub struct Entry {
     pub mark: Mark,
     pub ledger: LedgerId,
     pub parent: Option<Mark>,
-    pub subjects: Vec<Subject>,
     /// Whether it was written on a confirmed parent, as every entry is but a `Term` and a `Gap`.
     pub attests: bool,
     /// Whether a body may be condemned after it that was not before.
     pub condemns: bool,
     bytes: Bytes,
+    /// The print of each subject, so that a look-up need not decode every entry.
+    prints: Vec<Print>,
+    /// The sum of those prints.
+    sum: Print,
+}
+
+/// A short hash of a subject.
+pub type Print = u64;
+
+pub fn print_of(subject: &Subject) -> Print {
+    Print::from_le_bytes(*digest(&encode(subject)).first_chunk().expect("a hash is longer"))
+}
+
+fn sum_of(prints: &[Print]) -> Print {
+    prints.iter().copied().fold(0, Print::wrapping_add)
 }
 
 impl Entry {
@@ -58,14 +73,16 @@ impl Entry {
     pub fn decode(bytes: Bytes) -> Option<Arc<Entry>> {
         let Fields { format: FORMAT, ledger, position, parent, edits } = decode(&bytes)? else { return None };
         let stands_alone = matches!(edits[..], [Edit::Term { .. } | Edit::Gap(_)]);
+        let prints = Vec::from_iter(edits.iter().flat_map(Edit::subjects).map(|subject| print_of(&subject)));
         Some(Arc::new(Entry {
             mark: Mark { position, hash: digest(&bytes) },
             ledger,
             parent,
-            subjects: edits.iter().flat_map(Edit::subjects).collect(),
             attests: !stands_alone,
             condemns: stands_alone || edits.iter().any(|edit| matches!(edit, Edit::Drop { .. })),
             bytes,
+            sum: sum_of(&prints),
+            prints,
         }))
     }
 
@@ -76,6 +93,15 @@ impl Entry {
     /// The confirmed entry that this one shows, if it shows one.
     pub fn attested(&self) -> Option<Mark> {
         self.parent.filter(|_| self.attests)
+    }
+
+    /// False only if the entry surely has no subject with any of these prints.
+    pub fn may_have_any(&self, wanted: &FxHashSet<Print>) -> bool {
+        self.prints.iter().any(|print| wanted.contains(print)) || sum_of(&self.prints) != self.sum
+    }
+
+    pub fn subjects(&self) -> Vec<Subject> {
+        self.edits().iter().flat_map(Edit::subjects).collect()
     }
 
     pub fn is_intact(&self) -> bool {
@@ -136,5 +162,24 @@ impl Slot {
 impl Taken {
     pub fn slot(self) -> Option<Slot> {
         if let Taken::By { slot, .. } = self { Some(slot) } else { None }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_bad_bit_in_an_entrys_prints_hides_a_subject() {
+        let key = |id| Edit::Key { queue: "q".into(), hash: [id; 32], id: 1, request: [0; 32] };
+        let mut entry = Entry::new(LedgerId { made_ms: 1, random: 1 }, Position::default(), None, vec![key(1), key(2)]);
+        let wanted = |id| FxHashSet::from_iter(key(id).subjects().iter().map(print_of));
+        assert!(!entry.may_have_any(&wanted(3)));
+        for (index, bit) in (0..2).flat_map(|index| (0..Print::BITS).map(move |bit| (index, bit))) {
+            let entry = Arc::get_mut(&mut entry).unwrap();
+            entry.prints[index] ^= 1 << bit;
+            assert!(entry.may_have_any(&wanted(1)) && entry.may_have_any(&wanted(2)));
+            entry.prints[index] ^= 1 << bit;
+        }
     }
 }

@@ -43,7 +43,7 @@ impl<'a> From<&'a Subject> for SubjectRef<'a> {
 impl Index {
     pub fn of(entries: &[Arc<Entry>]) -> Index {
         let numbered = entries.iter().zip(0u64..);
-        let subjects = numbered.flat_map(|(entry, offset)| entry.subjects.iter().map(move |it| (offset, it)));
+        let subjects = numbered.flat_map(|(entry, offset)| entry.subjects().into_iter().map(move |it| (offset, it)));
         Index {
             first: entries[0].position(),
             parent: entries[0].parent,

@@ -13,7 +13,7 @@ use tutti_records::{BatchId, Earlier, Outcome, Parts, Seed, State, Subject};
 use crate::body;
 use crate::cache::{self, Cache};
 use crate::chain::Chain;
-use crate::entry::Mark;
+use crate::entry::{Mark, print_of};
 use crate::error::{Error, Result};
 use crate::layout::Position;
 use crate::sources::Sources;
@@ -72,8 +72,9 @@ impl View {
     async fn look_up(&self, subjects: Vec<Subject>) -> Result<Earlier> {
         let mut wanted = BTreeSet::from_iter(subjects);
         let mut places = BTreeMap::<Mark, Vec<Subject>>::new();
-        for entry in self.chain.entries.iter().rev() {
-            for subject in entry.subjects.iter().filter_map(|subject| wanted.take(subject)) {
+        let prints = wanted.iter().map(print_of).collect();
+        for entry in self.chain.entries.iter().rev().filter(|entry| entry.may_have_any(&prints)) {
+            for subject in entry.subjects().iter().filter_map(|subject| wanted.take(subject)) {
                 places.entry(entry.mark).or_default().push(subject);
             }
         }
