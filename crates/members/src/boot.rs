@@ -42,8 +42,8 @@ pub struct Boot {
     pub disk: Arc<WatchedDisk>,
     /// Set while the member leads, and wants another to be elected.
     pub withholds_appends: AtomicBool,
-    /// Set while the start check will not give up a ledger for an empty catalogue.
-    pub spares_ledger: AtomicBool,
+    /// Why the start check waits for an operator, if it does.
+    pub waits_because: Mutex<Option<&'static str>>,
     clocks: Mutex<[Duration; 3]>,
     end: CancellationToken,
 }
@@ -58,7 +58,7 @@ impl Boot {
             machine,
             disk,
             withholds_appends: false.into(),
-            spares_ledger: false.into(),
+            waits_because: Mutex::default(),
             clocks,
             end: CancellationToken::new(),
         })

@@ -119,18 +119,24 @@ impl fmt::Display for Command {
 
 /// The name that a ledger gets last, and never deletes.
 pub const LABEL: &str = "chain/label";
+/// The members' own name, which no list shows. The call that wrote it is the catalogue's identity.
+pub const IDENTITY: &str = "identity";
 
 /// What these entries write.
-pub fn writes_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> impl Iterator<Item = (&'a str, &'a Value)> {
+pub fn writes_of<'a>(
+    entries: impl IntoIterator<Item = &'a Entry>,
+) -> impl Iterator<Item = (&'a str, &'a Value, Writer)> {
     entries.into_iter().filter_map(|entry| match &entry.payload {
-        EntryPayload::Normal(Command { change: Change::Write(name, value, _), .. }) => Some((&**name, value)),
+        EntryPayload::Normal(Command { change: Change::Write(name, value, writer), .. }) => {
+            Some((&**name, value, *writer))
+        }
         _ => None,
     })
 }
 
 /// The blobs that these entries name.
 pub fn blobs_of<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<Blob> {
-    writes_of(entries).filter_map(|(_, value)| value.blob()).collect()
+    writes_of(entries).filter_map(|(_, value, _)| value.blob()).collect()
 }
 
 /// The result of some committed entries.
@@ -192,15 +198,19 @@ impl Catalogue {
         self.names.get(name).map(|(value, _)| value.clone())
     }
 
+    pub(crate) fn call_of(&self, name: &str) -> Option<u64> {
+        self.names.get(name).map(|&(_, call)| call)
+    }
+
     /// The names that begin with `prefix` and come after `after`, in order.
     pub(crate) fn names<'a>(&'a self, prefix: &'a str, after: Option<&'a str>) -> impl Iterator<Item = &'a str> {
         let from = after.map_or(Bound::Included(prefix), Bound::Excluded);
         let names = self.names.range::<str, _>((from, Bound::Unbounded)).map(|(name, _)| &**name);
-        names.take_while(move |name| name.starts_with(prefix))
+        names.take_while(move |name| name.starts_with(prefix)).filter(|&name| name != IDENTITY)
     }
 
     pub(crate) fn count(&self) -> usize {
-        self.names.len()
+        self.names.len() - usize::from(self.names.contains_key(IDENTITY))
     }
 
     /// The blobs that names stand for.

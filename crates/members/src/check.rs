@@ -1,26 +1,33 @@
 //! The start check. A member distrusts its disk at every start, and mends it before Raft sees it.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::{FutureExt, join_all, select_all};
 use tokio::time::sleep;
+use tutti_store::BODIES;
 
 use crate::boot::Boot;
-use crate::catalogue::{Catalogue, LABEL, Vote, blobs_of};
+use crate::catalogue::{Catalogue, Value, Vote, blobs_of};
 use crate::files::Files;
 use crate::journal::{Journal, Log};
+use crate::lineage::{self, Lineage};
 use crate::message::{Reply, Request};
 use crate::peer;
+use crate::status::Role;
 use crate::storage::Storage;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(50);
 /// A warm start moves less, so it is tried first.
 const COLD_AFTER: Duration = Duration::from_millis(100);
-pub const SPARES_LEDGER: &str = "its disk holds a ledger, and the other members are empty. If their disks are not mounted, mount \
+const READ_AGAIN_AFTER: Duration = Duration::from_secs(3);
+const SPARES_LEDGER: &str = "its disk holds a ledger that the other members lack. If their disks are not mounted, mount \
                                  each and restart its member. If those disks are lost, stop every member, empty the others' \
                                  folders, and start all";
+const TWO_LEDGERS: &str = "the members' disks hold different ledgers, and equally many hold each. If a disk is not mounted, mount \
+                           it and restart its member. Otherwise move aside the folders of those whose ledger is out of date";
+const UNREADABLE: &str = "its journal, or most members' journals, cannot be read. If a disk is damaged for good, move its member's \
+                          folder aside, and restart that member";
 
 /// Gives the member a log that holds all that it may have acknowledged, and a term as high as any in which it may have
 /// voted. `None` if the check must be tried again.
@@ -34,20 +41,54 @@ pub async fn start_check(storage: &Storage, files: &Arc<Files>) -> Option<()> {
         found = cold => (found, "cold"),
     };
     // The others may have begun anew only because their disks were not mounted. Following them would erase the ledger.
-    let spares_ledger = journal.log.lock().names().any(|name| name == LABEL) && log.names().next().is_none();
-    if !boot.spares_ledger.swap(spares_ledger, Ordering::Relaxed) && spares_ledger {
-        tracing::warn!("this member waits, since {SPARES_LEDGER}");
+    let chosen = Lineage::of(&log);
+    match journal.readable_log() {
+        None if chosen.is_blank() => wait(boot, journal, UNREADABLE).await?,
+        Some(own) if Lineage::of(&own).has_another_ledger_than(chosen) => match chosen.has_ledger() {
+            true => set_aside(boot, &own).await?,
+            false => wait(boot, journal, SPARES_LEDGER).await?,
+        },
+        _ => {}
     }
-    (!spares_ledger).then_some(())?;
+    *boot.waits_because.lock() = None;
     // The member may have voted in that term, and forgotten for whom.
     log.vote = Some(Vote::new(term, boot.number));
     // A full disk needs the room before it can fetch.
     *catalogue.lock() = Catalogue::clone(&log.snapshot);
-    files.sweep().await?;
+    files.sweep(term).await?;
     files.fetch_all(log.snapshot.blobs().iter().copied().chain(blobs_of(log.entries.values())).collect()).await?;
     let entry = log.end().index;
     journal.reset(log).await?;
     tracing::info!(kind, term, entry, "the start check has passed");
+    Some(())
+}
+
+/// Says why the check does not pass. A journal that could not be read is read again, in another boot.
+async fn wait<T>(boot: &Boot, journal: &Journal, why: &'static str) -> Option<T> {
+    if boot.waits_because.lock().replace(why) != Some(why) {
+        tracing::warn!("this member waits, since {why}");
+    }
+    if journal.readable_log().is_none() {
+        sleep(READ_AGAIN_AFTER).await;
+        boot.end();
+    }
+    None
+}
+
+/// Copies a ledger into a folder that has an archive's layout. Bodies are left out, since nothing would ever delete them there.
+async fn set_aside(boot: &Boot, log: &Log) -> Option<()> {
+    let catalogue = log.applied();
+    let folder = format!("set-aside-{:x}-{:x}", catalogue.applied.leader_id.term, catalogue.applied.index);
+    tracing::warn!(folder, "the other members have another catalogue; this disk's ledger is being set aside");
+    for name in catalogue.names("", None).filter(|name| !name.starts_with(BODIES)) {
+        let bytes = match catalogue.get(name)? {
+            Value::Inline(bytes) => Some(bytes),
+            Value::Blob(blob) => boot.read(blob.file()).await?.ok(),
+        };
+        if let Some(bytes) = bytes {
+            boot.write(format!("{folder}/{name}"), bytes).await?;
+        }
+    }
     Some(())
 }
 
@@ -66,21 +107,36 @@ async fn ask_leader(boot: &Boot, to: u8) -> Option<(Log, u64)> {
     Some((Log::after(catalogue), term))
 }
 
-/// The best log and the highest term of all the disks. That log's tail may be uncommitted, so it stays a log.
+/// The best log of the commonest ledger, and the highest term of all the disks. That log's tail may be uncommitted, so it stays a log.
 ///
 /// A write could move from a member that has not reported yet to one that has, and the first could then lose it in a
 /// restart. So each member is first asked only for its boot, and nobody may restart between the two rounds.
 async fn ask_everyone(boot: &Boot, own: &Journal) -> Option<(Log, u64)> {
     let (boots, _) = reports(boot, false).await?;
     let (_, logs) = reports(boot, true).await.filter(|(again, _)| *again == boots)?;
-    let mut logs: Vec<_> = logs.into_iter().collect::<Option<_>>()?;
-    logs.push(own.log.lock().clone());
-    let term = match logs.iter().map(Log::term).max()? {
+    let logs = boot.others().zip(logs).chain([(boot.number, own.readable_log())]);
+    let (numbers, logs): (Vec<u8>, Vec<Log>) = logs.filter_map(|(number, log)| Some((number, log?))).unzip();
+    if logs.len() <= usize::from(boot.members / 2) {
+        return wait(boot, own, UNREADABLE).await;
+    }
+    let lineages = Vec::from_iter(logs.iter().map(Lineage::of));
+    let Some(belongs) = lineage::of_commonest_ledger(&lineages) else { return wait(boot, own, TWO_LEDGERS).await };
+    let best = (0..logs.len()).filter(|&it| belongs[it]).max_by_key(|&it| logs[it].end())?;
+    // Raft cannot tell catalogues apart, so a member that runs on another could be elected.
+    let is_rival =
+        |&it: &usize| logs[it].end() > logs[best].end() || lineages[it].has_another_ledger_than(lineages[best]);
+    for rival in (0..logs.len()).filter(|&it| !belongs[it] && numbers[it] != boot.number).filter(is_rival) {
+        let Reply::Standing(standing) = peer::call(boot, numbers[rival], Request::Standing).await? else { return None };
+        if standing.role != Role::Checking {
+            return wait(boot, own, SPARES_LEDGER).await;
+        }
+    }
+    let term = match logs.iter().map(Log::term).max()?.max(own.log.lock().term()) {
         // A new catalogue's terms begin at the time, so that a disk from before all disks were emptied never has the best log.
         0 => boot.machine.clocks()[0].as_millis() as u64,
         term => term,
     };
-    Some((logs.into_iter().max_by_key(Log::end)?, term))
+    Some((logs.into_iter().nth(best)?, term))
 }
 
 async fn reports(boot: &Boot, with_log: bool) -> Option<(Vec<u64>, Vec<Option<Log>>)> {

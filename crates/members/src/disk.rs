@@ -18,7 +18,7 @@ const HUNG_AFTER: Duration = Duration::from_secs(5);
 pub trait Disk: Send + Sync {
     /// The files, each of which is written whole.
     fn files(&self) -> &dyn Store;
-    /// Makes the folder if it is absent, and syncs what an earlier process left in it.
+    /// Makes the folder if it is absent, deletes the files that an earlier process left unfinished, and syncs the rest.
     async fn prepare(&self) -> Result<(), Fault>;
     /// Adds to a file that exists, and syncs it. A failure or a power cut may leave a part of the bytes.
     async fn append(&self, name: &str, bytes: Bytes) -> Result<(), Fault>;

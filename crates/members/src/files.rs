@@ -41,11 +41,22 @@ pub struct Files {
     /// Each file on the disk, and whether it is sound, as far as is known. A damaged file stays, since its reader may
     /// be able to mend it.
     on_disk: Mutex<BTreeMap<Blob, bool>>,
+    /// The blobs that this member is writing as the leader. A member whose disk was replaced since a push must get each from here.
+    in_memory: Mutex<BTreeMap<Blob, Bytes>>,
     /// Held while fetching for Raft, so that a repeated request does not fetch the same files again.
     fetching: tokio::sync::Mutex<()>,
     /// The member that last gave a file.
     source: AtomicU8,
     count_lacking: AtomicU64,
+}
+
+/// Keeps a blob's bytes in memory.
+pub struct Kept<'a>(&'a Files, Blob);
+
+impl Drop for Kept<'_> {
+    fn drop(&mut self) {
+        self.0.in_memory.lock().remove(&self.1);
+    }
 }
 
 impl Files {
@@ -55,10 +66,16 @@ impl Files {
             boot,
             catalogue,
             on_disk,
+            in_memory: Mutex::default(),
             fetching: Default::default(),
             source: 0.into(),
             count_lacking: 0.into(),
         })
+    }
+
+    pub fn keep(&self, blob: Blob, bytes: Bytes) -> Kept<'_> {
+        self.in_memory.lock().insert(blob, bytes);
+        Kept(self, blob)
     }
 
     pub async fn check_newest(&self) -> Option<()> {
@@ -99,7 +116,7 @@ impl Files {
         if is_listed && self.on_disk.lock().get_mut(&blob).is_some_and(std::mem::take) {
             tracing::warn!(file = blob.file(), "a file is damaged or gone; it will be fetched from another member");
         }
-        Some(Found::Lost(bytes))
+        Some(self.in_memory.lock().get(&blob).cloned().map_or(Found::Lost(bytes), Found::Sound))
     }
 
     /// Reads a blob, and mends it from the others if need be. `None` if a member that may have it is silent.
@@ -168,10 +185,14 @@ impl Files {
     }
 
     /// Deletes the files that the catalogue has buried. A file that is still on its way into the log is not among them.
-    pub async fn sweep(&self) -> Option<()> {
+    /// A file from after `last_term` is another catalogue's, and goes too.
+    pub async fn sweep(&self, last_term: u64) -> Option<()> {
         let buried: Vec<_> = {
             let (catalogue, mut on_disk) = (self.catalogue.lock(), self.on_disk.lock());
-            on_disk.extract_if(.., |blob, _| catalogue.has_buried(blob)).map(|(blob, _)| blob).collect()
+            on_disk
+                .extract_if(.., |blob, _| catalogue.has_buried(blob) || blob.serial.term > last_term)
+                .map(|(blob, _)| blob)
+                .collect()
         };
         // One at a time, since a burst of deletions holds up the journal's syncs.
         for blob in buried {
@@ -183,7 +204,7 @@ impl Files {
     pub async fn keep_sweeping(&self) -> Option<()> {
         loop {
             sleep(SWEEP_EVERY).await;
-            self.sweep().await?;
+            self.sweep(u64::MAX).await?;
             self.count_lacking.store(self.lacking().len() as u64, Ordering::Relaxed);
             self.boot.disk.measure_room().await;
         }

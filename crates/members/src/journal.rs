@@ -8,10 +8,11 @@
 //!
 //! A snapshot is written beside the journal, so appends do not wait for it. The journal is then replaced by one that
 //! names the snapshot, and holds only later entries. A torn or damaged journal is read up to its first bad frame, and is
-//! then just an old disk.
+//! then just an old disk. One that does not even lead to its snapshot is *unreadable*, which is not the same as empty.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -20,7 +21,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::boot::Boot;
-use crate::catalogue::{Catalogue, Entry, LogId, Vote, writes_of};
+use crate::catalogue::{Catalogue, Entry, LogId, Vote};
 
 const JOURNAL: &str = "journal";
 const SNAPSHOTS: &str = "snapshot-";
@@ -59,9 +60,11 @@ impl Log {
         self.entries.values().next_back().map_or(self.purged, |entry| entry.log_id)
     }
 
-    /// The names in the snapshot, and those that later entries write.
-    pub fn names(&self) -> impl Iterator<Item = &str> {
-        self.snapshot.names("", None).chain(writes_of(self.entries.values()).map(|(name, _)| name))
+    /// The catalogue after all the entries, whether or not they are committed.
+    pub fn applied(&self) -> Catalogue {
+        let mut catalogue = Catalogue::clone(&self.snapshot);
+        self.tidied().entries.values().for_each(|entry| _ = catalogue.apply(entry));
+        catalogue
     }
 
     /// The same log, with only the entries that follow on from the snapshot.
@@ -97,6 +100,8 @@ pub struct Write {
 pub struct Journal {
     boot: Arc<Boot>,
     pub log: Mutex<Log>,
+    /// Set until a start check replaces a journal that could not be read.
+    is_unreadable: AtomicBool,
     /// Raft bounds it: a leader waits for each append, and a member whose disk is hung takes no requests.
     queue: mpsc::UnboundedSender<Write>,
     /// The snapshots' files on the disk. The lock lets one snapshot be saved at a time.
@@ -126,7 +131,13 @@ impl Journal {
         let (queue, writes) = mpsc::unbounded_channel();
         tokio::spawn(write_in_order(boot.clone(), writes));
         let snapshots = Vec::from_iter(files.iter().filter(|name| name.starts_with(SNAPSHOTS)).cloned()).into();
-        Some(Ok(Arc::new(Self { boot: boot.clone(), log: log.tidied().into(), queue, snapshots })))
+        let is_unreadable = (!has_snapshot && files.iter().any(|name| name == JOURNAL)).into();
+        Some(Ok(Arc::new(Self { boot: boot.clone(), log: log.tidied().into(), is_unreadable, queue, snapshots })))
+    }
+
+    /// What the disk holds, if that is known.
+    pub fn readable_log(&self) -> Option<Log> {
+        (!self.is_unreadable.load(Ordering::Relaxed)).then(|| self.log.lock().tidied())
     }
 
     /// Changes the log at once, and calls `then` when the change is synced.
@@ -156,7 +167,9 @@ impl Journal {
 
     /// Replaces all that the disk has, atomically.
     pub async fn reset(&self, new: Log) -> Option<()> {
-        self.rewrite(&mut *self.snapshots.lock().await, new.snapshot.clone(), |log| *log = new).await
+        self.rewrite(&mut *self.snapshots.lock().await, new.snapshot.clone(), |log| *log = new).await?;
+        self.is_unreadable.store(false, Ordering::Relaxed);
+        Some(())
     }
 
     async fn rewrite(

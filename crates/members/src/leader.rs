@@ -15,7 +15,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tutti_store::BODIES;
 
 use crate::boot::hedge;
-use crate::catalogue::{Blob, Catalogue, Change, Command, Serial, Value, Writer};
+use crate::catalogue::{Blob, Catalogue, Change, Command, IDENTITY, LABEL, Serial, Value, Writer};
 use crate::files::{Files, Found};
 use crate::message::{Reply, Request};
 use crate::peer;
@@ -69,6 +69,7 @@ impl Leader {
     }
 
     pub async fn write(&self, name: String, bytes: Bytes, is_inline: bool, writer: Writer) -> Option<Reply> {
+        self.give_identity(&name).await?;
         if is_inline {
             return self.propose(Change::Write(name.into(), Value::Inline(bytes), writer)).await;
         }
@@ -76,11 +77,22 @@ impl Leader {
         let place = self.upload_places.acquire().await;
         let upload = Upload::begin(&self.uploads);
         let blob = Blob::of(Serial { term, number: upload.1 }, &bytes);
+        let _kept = self.files.keep(blob, bytes.clone());
         if !self.spread(blob, bytes, name.starts_with(BODIES)).await? {
             return Some(Reply::Full);
         }
         drop(place);
         self.propose(Change::Write(name.into(), Value::Blob(blob), writer)).await
+    }
+
+    /// Has an identity committed, if the catalogue lacks one, and has a label or is about to get it.
+    async fn give_identity(&self, name: &str) -> Option<()> {
+        let has = |name| self.storage.catalogue.lock().call_of(name).is_some();
+        if !has(IDENTITY) && (name == LABEL || has(LABEL)) {
+            let writer = Writer { call: self.storage.boot.machine.random(), replaces: false };
+            self.propose(Change::Write(IDENTITY.into(), Value::Inline(Bytes::new()), writer)).await?;
+        }
+        Some(())
     }
 
     /// Puts a blob on this disk and on most, before Raft hears of it, so that no entry waits behind its bytes.

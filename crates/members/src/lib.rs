@@ -6,6 +6,7 @@
 //!
 //! - A member distrusts its disk at every start, and mends it from the others before it votes or answers.
 //! - A member has the blobs that an entry or a snapshot names before its Raft sees either.
+//! - A member gives up a ledger only for a version of the same catalogue. It sets any other aside.
 //! - Only the catalogue says that a name is absent.
 //!
 //! So nothing confirmed is lost while fewer than half of the disks are old, empty or damaged at once.
@@ -19,6 +20,7 @@ mod disk;
 mod files;
 mod journal;
 mod leader;
+mod lineage;
 mod member;
 mod message;
 mod node;

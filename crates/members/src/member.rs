@@ -1,6 +1,5 @@
 //! A member during one boot: how it starts, and how it answers each request.
 
-use std::sync::atomic::Ordering;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::boot::Boot;
 use crate::catalogue::{Change, Types, blobs_of};
-use crate::check::{SPARES_LEDGER, start_check};
+use crate::check::start_check;
 use crate::files::{Files, Found};
 use crate::journal::{Journal, LaterFormat};
 use crate::leader::Leader;
@@ -120,7 +119,7 @@ impl Member {
     pub async fn answer(&self, request: Request) -> Option<Reply> {
         let Storage { boot, journal, .. } = &self.storage;
         if let Request::Report { with_log } = request {
-            return Some(Reply::Report { boot: boot.id, log: with_log.then(|| journal.log.lock().tidied()) });
+            return Some(Reply::Report { boot: boot.id, log: with_log.then(|| journal.readable_log()).flatten() });
         }
         (!boot.disk.is_hung()).then_some(())?;
         if let Request::Fetch(blob) = request {
@@ -167,8 +166,8 @@ impl Member {
 
     /// Adds what a running member knows of itself.
     pub fn describe(&self, standing: &mut Standing) {
-        if self.storage.boot.spares_ledger.load(Ordering::Relaxed) {
-            standing.disk_trouble.get_or_insert(SPARES_LEDGER.into());
+        if let Some(why) = *self.storage.boot.waits_because.lock() {
+            standing.disk_trouble.get_or_insert(why.into());
         }
         let Some(leader) = self.running.get() else { return };
         let is_recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < SILENCE_MAX);

@@ -86,6 +86,7 @@ pub enum Reply {
     },
     Report {
         boot: u64,
+        /// Absent if it was not asked for, or cannot be read.
         log: Option<Log>,
     },
 }

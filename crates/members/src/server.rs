@@ -161,7 +161,18 @@ impl Disk for RealDisk {
     }
 
     async fn prepare(&self) -> Result<(), Fault> {
-        self.blocking(|path| Folder::make(&path).and_then(|_| File::open(path)?.sync_all())).await
+        let prepare = |path: PathBuf| {
+            Folder::make(&path)?;
+            // The folder is locked, and no write is under way. So each partial file was left by a crash, and may hold a body.
+            for file in std::fs::read_dir(&path)? {
+                let file = file?;
+                if file.file_name().as_encoded_bytes().starts_with(b".tutti-partial-") {
+                    std::fs::remove_file(file.path())?;
+                }
+            }
+            File::open(path)?.sync_all()
+        };
+        self.blocking(prepare).await
     }
 
     async fn append(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {

@@ -322,6 +322,52 @@ fn a_stored_disk_opens() {
     });
 }
 
+/// Three members' folders with a ledger, from before catalogues had identities.
+#[test]
+fn stored_disks_with_a_label_open_whole_and_get_an_identity() {
+    block_on(async {
+        let mut cluster = Cluster::stopped(3);
+        let mut stored = Vec::new();
+        for k in 0..3 {
+            fs::create_dir_all(cluster.folder(k)).unwrap();
+            for file in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/stored-ledger")).unwrap() {
+                let file = file.unwrap();
+                fs::copy(file.path(), cluster.folder(k).join(file.file_name())).unwrap();
+            }
+            cluster.start(k);
+        }
+        let client = cluster.client();
+        for name in client.list("").await.unwrap() {
+            stored.push((client.get(&name).await.unwrap().unwrap(), name));
+        }
+        assert_eq!(stored.len(), 10, "the label and nine entries");
+        // One member misses the identity, and then takes part in a cold start.
+        cluster.until(Status::can_spare_one).await;
+        cluster.kill(0);
+        client.put("chain/later", "later".into()).await.unwrap();
+        (1..3).for_each(|k| cluster.kill(k));
+        (0..3).for_each(|k| cluster.start(k));
+        cluster.until(Status::can_spare_one).await;
+        for (bytes, name) in stored.into_iter().chain([("later".into(), "chain/later".into())]) {
+            assert_eq!(client.get(&name).await, Ok(Some(bytes)));
+        }
+        assert!(fs::read_dir(cluster.folder(0)).unwrap().all(|file| file.unwrap().file_type().unwrap().is_file()));
+    });
+}
+
+#[test]
+fn a_start_deletes_the_part_of_a_body_that_a_crash_left() {
+    block_on(async {
+        let mut cluster = Cluster::stopped(3);
+        let partial = cluster.folder(0).join(".tutti-partial-0123");
+        fs::create_dir_all(cluster.folder(0)).unwrap();
+        fs::write(&partial, "a body").unwrap();
+        (0..3).for_each(|k| cluster.start(k));
+        cluster.until(Status::can_spare_one).await;
+        assert!(!partial.exists());
+    });
+}
+
 #[test]
 fn the_runtime_passes_openrafts_suite() {
     openraft_rt::testing::Suite::<tutti_members::parts::Orderly>::test_all();

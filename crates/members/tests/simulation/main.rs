@@ -2,6 +2,7 @@
 
 mod disk;
 mod faults;
+mod mounts;
 mod oracle;
 mod races;
 mod storm;

@@ -92,6 +92,10 @@ pub async fn heal() {
     for name in NAMES {
         call_until_answered(&client, Call::Get, name).await;
     }
+    // A member that cannot read its journal waits until the others have begun a ledger.
+    if latest().get("identity").is_none() {
+        call_until_answered(&client, Call::Put, NAMES[0]).await;
+    }
     until("all members agree, and have swept", async || {
         call(&client, Call::Put, "chain/eras/1").await;
         sleep_ms(250).await;

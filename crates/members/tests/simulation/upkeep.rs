@@ -203,6 +203,35 @@ fn members_that_started_before_their_disks_were_mounted_erase_none_of_them() {
     });
 }
 
+/// One follower takes the push, and loses its disk before the entry is proposed. The other never gets the push.
+#[test]
+fn a_blob_outlasts_a_replaced_disk_and_then_damage_on_the_leaders_within_one_write() {
+    check(3, || async {
+        let (client, leader) = started().await;
+        let (taker, is_held) = ((leader + 1) % 3, std::rc::Rc::new(std::cell::Cell::new(true)));
+        let holds = is_held.clone();
+        world(|w| {
+            w.filter = Some(Box::new(move |_, to, request| match request {
+                Request::Push { .. } if to != taker => Fate::Refuse,
+                Request::Push { .. } if holds.get() => Fate::HoldReply,
+                _ => Fate::Pass,
+            }));
+        });
+        let write = tokio::spawn(async move { client.put(PACK, "sound".into()).await });
+        let blobs = |number| machine(number, |it| it.drive.blobs());
+        until("two disks have it", async || blobs(leader).len() + blobs(taker).len() == 2).await;
+        sleep_ms(20).await;
+        kill(taker);
+        machine(taker, |it| it.drive = Drive::default());
+        start(taker);
+        until("it has started", async || has_passed_check(taker)).await;
+        damage(leader, blobs(leader)[0]);
+        is_held.set(false);
+        write.await.unwrap().unwrap();
+        assert_eq!(super::world::client().get(PACK).await, Ok(Some("sound".into())));
+    });
+}
+
 #[test]
 fn appends_do_not_wait_for_a_snapshot() {
     let world = play(0, 3, async {
