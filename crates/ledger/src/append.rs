@@ -1,24 +1,28 @@
-//! The three steps of an append: the archive's next slot, the boundary, and then most mirrors.
+//! The four steps of an append: the archive's next slot, a look at the archive, most mirrors, and a second look.
+//!
+//! A writer may be paused between any two calls, while a group forgets and is refilled. So the mirrors' answers count only if the
+//! archive still has the entry after them, and a mirror takes the entry only if it has forgotten nothing since a look.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::try_join;
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tutti_store::Fault;
 
-use crate::calls::{Appended, MirrorLink};
+use crate::calls::{Appended, Life, MirrorLink};
 use crate::chain::Chain;
 use crate::copies::{ARCHIVE, Copies, mirror_name};
-use crate::entry::{Slot, Taken};
+use crate::entry::{Mark, Slot, Taken};
 use crate::error::{Error, Result};
 use crate::label;
 use crate::layout::{self, Part, Position};
 use crate::object::is_taken;
+use crate::pack::Index;
 use crate::quorum::MirrorSet;
 use crate::waiting::{PATIENCE, RETRY_PAUSE, Signal, within};
 
@@ -38,9 +42,19 @@ enum Ack {
     Fails(Fault),
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Look {
+    /// It follows the write of the slot, which it need not read.
+    First,
+    Again,
+}
+
 #[derive(Default)]
 struct Spread {
     chain: Option<Arc<Chain>>,
+    /// The mirrors' lives, as they were known before the archive took the chain's last entry.
+    lives_before: BTreeMap<u8, Life>,
+    lives: BTreeMap<u8, Life>,
     /// Each mirror's last answer, and the entry that it was about.
     acks: BTreeMap<u8, (Position, Ack)>,
 }
@@ -57,17 +71,21 @@ pub struct Appender {
 impl Appender {
     pub fn new(copies: &Copies) -> Appender {
         let spread = Arc::<Signal<Spread>>::default();
-        let senders = copies.mirrors.iter().map(|link| keep_sending(link.clone(), spread.clone())).collect();
+        let senders =
+            copies.mirrors.iter().map(|link| keep_sending(copies.clone(), link.clone(), spread.clone())).collect();
         Appender { copies: copies.clone(), spread, under_way: Mutex::default(), _senders: senders }
     }
 
     /// Appends the chain's last entry, and returns once that is confirmed. A failed call is repeated with the same bytes.
     pub async fn append(&self, chain: &Arc<Chain>) -> Result<(), Overtaken> {
         *self.under_way.lock() = Some((Instant::now(), None));
-        let result = match self.archive(&chain.last_slot()).await {
-            Ok(()) => self.mirror(chain).await,
-            overtaken => overtaken,
+        let lives = self.spread.read(|spread| spread.lives.clone());
+        let steps = async {
+            self.archive(chain, Look::First).await?;
+            self.mirror(chain, lives).await?;
+            self.archive(chain, Look::Again).await
         };
+        let result = steps.await;
         *self.under_way.lock() = None;
         result
     }
@@ -89,22 +107,20 @@ impl Appender {
         }
     }
 
-    /// Steps 1 and 2. The boundary is read only after the slot is filled: a slot that a pack has freed, or one in a closed era,
-    /// takes a write as any free slot does.
-    async fn archive(&self, slot: &Slot) -> Result<(), Overtaken> {
-        let (position, object) = (slot.entry.position(), slot.object());
-        let (mut limit, mut is_first) = (PATIENCE, true);
+    /// Steps 1 and 2, or step 4. The look comes only after the slot is filled: a slot that a pack has freed, or one in a closed
+    /// era, takes a write as any free slot does.
+    async fn archive(&self, chain: &Chain, which: Look) -> Result<(), Overtaken> {
+        let (slot, mut limit, mut is_first) = (chain.last_slot(), PATIENCE, true);
         loop {
             let attempt = async {
                 // After a failure, the place may be another ledger's, or a mount point with nothing mounted.
-                if !std::mem::take(&mut is_first) {
+                if which == Look::First && !std::mem::take(&mut is_first) {
                     label::get(&*self.copies.archive).await?.of(self.copies.ledger()?)?;
                 }
-                if !self.fill(slot, object.clone()).await? {
-                    return Ok(Err(Overtaken(format!("another writer has filled the slot {position}"))));
+                if which == Look::First && !self.fill(&slot).await? {
+                    return Ok(Err(Overtaken(format!("another writer has filled the slot {}", chain.position()))));
                 }
-                let later = boundary(&self.copies, position).await?;
-                Ok::<_, Error>(later.map_or(Ok(()), |later| Err(Overtaken(format!("the log has gone on to {later}")))))
+                look(&self.copies, chain, which).await
             };
             let began = Instant::now();
             let fault = match within(limit, attempt).await {
@@ -118,9 +134,9 @@ impl Appender {
     }
 
     /// Whether the archive's slot holds this entry.
-    async fn fill(&self, slot: &Slot, object: Bytes) -> Result<bool, Fault> {
+    async fn fill(&self, slot: &Slot) -> Result<bool, Fault> {
         let (archive, position) = (&*self.copies.archive, slot.entry.position());
-        if archive.create(&position.name(), object).await? {
+        if archive.create(&position.name(), slot.object()).await? {
             return Ok(true);
         }
         match Slot::get(archive, position).await? {
@@ -131,10 +147,10 @@ impl Appender {
     }
 
     /// Step 3.
-    async fn mirror(&self, chain: &Arc<Chain>) -> Result<(), Overtaken> {
+    async fn mirror(&self, chain: &Arc<Chain>, lives: BTreeMap<u8, Life>) -> Result<(), Overtaken> {
         let (position, needs) = (chain.position(), chain.tip.needs);
         self.under_way.lock().iter_mut().for_each(|(_, last_fault)| *last_fault = None);
-        self.spread.change(|spread| spread.chain = Some(chain.clone()));
+        self.spread.change(|spread| (spread.chain, spread.lives_before) = (Some(chain.clone()), lives));
         let verdict = |spread: &Spread| {
             if needs.is_met_by(spread.those(position, |ack| matches!(ack, Ack::Has))) {
                 return Some(Ok(()));
@@ -144,7 +160,8 @@ impl Appender {
             let failing = spread.those(position, |ack| matches!(ack, Ack::Fails(_)));
             let is_hopeless =
                 refusing.len() > 0 && !needs.is_met_by(self.copies.numbers().without(refusing.with(failing)));
-            is_hopeless.then(|| Err(Overtaken(format!("mirrors have a rival to the entry {position}, or a later era"))))
+            is_hopeless
+                .then(|| Err(Overtaken(format!("the copies have a rival to the entry {position}, or a later era"))))
         };
         self.spread.find(verdict).await
     }
@@ -199,6 +216,30 @@ impl Spread {
     }
 }
 
+/// The slots of the chain's last entry, and of each ancestor that no entry attests, newest first.
+pub fn unattested(chain: &Chain) -> impl Iterator<Item = Slot> {
+    let first = chain.entries.iter().rposition(|entry| entry.attests).unwrap_or(0);
+    (first..chain.entries.len()).rev().map(|index| chain.slot(index))
+}
+
+/// Checks that the last slot is open, and that the archive has the entries which a refill may not have known of.
+async fn look(copies: &Copies, chain: &Chain, which: Look) -> Result<Result<(), Overtaken>> {
+    let (archive, position) = (&*copies.archive, chain.position());
+    let lacks = async |mark: Mark| {
+        let is_held = match Slot::get(archive, mark.position).await? {
+            Taken::By { slot, .. } if slot.entry.mark == mark => true,
+            // The archive is at fault now, so the mirrors are not, and decide.
+            Taken::Damaged => true,
+            _ => Index::get(archive, mark.position.pack(copies.pack_entries)).await?.is_some_and(|it| it.has(mark)),
+        };
+        Ok::<_, Error>((!is_held).then(|| format!("{ARCHIVE} no longer has the entry {}", mark.position)))
+    };
+    let marks = unattested(chain).skip(usize::from(which == Look::First)).map(|slot| slot.entry.mark);
+    let (later, lacking) = try_join!(boundary(copies, position), try_join_all(Vec::from_iter(marks.map(&lacks))))?;
+    let why = later.map(|later| format!("the log has gone on to {later}")).or(lacking.into_iter().flatten().next());
+    Ok(why.map_or(Ok(()), |why| Err(Overtaken(why))))
+}
+
 /// Reads the three names that can close a slot. If one does, the result is a later position that is in use.
 pub async fn boundary(copies: &Copies, position: Position) -> Result<Option<Position>> {
     let (archive, pack) = (&*copies.archive, position.pack(copies.pack_entries));
@@ -221,12 +262,22 @@ fn next_limit(limit: Duration, began: Instant) -> Duration {
     (2 * began.elapsed().min(limit)).clamp(PATIENCE, CALL_MAX)
 }
 
-async fn keep_sending(link: MirrorLink, spread: Arc<Signal<Spread>>) {
+async fn keep_sending(copies: Copies, link: MirrorLink, spread: Arc<Signal<Spread>>) {
+    // A life that is known before the first append spares that append a look.
+    tokio::select! {
+        biased;
+        () = spread.until(|spread| spread.chain.is_some()) => {}
+        head = link.head() => spread.change(|it| it.lives.extend(head.ok().and_then(|head| Some((link.number, head.life?))))),
+    }
     let (mut answered, mut limit) = (None, PATIENCE);
     loop {
-        let chain = spread.find(|spread| spread.chain.clone().filter(|chain| Some(chain.head()) != answered)).await;
+        let next = |spread: &Spread| {
+            let chain = spread.chain.clone().filter(|chain| Some(chain.head()) != answered)?;
+            Some((chain, spread.lives_before.get(&link.number).copied()))
+        };
+        let (chain, life) = spread.find(next).await;
         let began = Instant::now();
-        let ack = within(limit, send(&link, &chain)).await.unwrap_or_else(Ack::Fails);
+        let ack = within(limit, send(&copies, &link, &spread, &chain, life)).await.unwrap_or_else(Ack::Fails);
         limit = next_limit(limit, began);
         answered = (!matches!(ack, Ack::Fails(_))).then(|| chain.head());
         spread.change(|spread| spread.acks.insert(link.number, (chain.position(), ack)));
@@ -237,16 +288,30 @@ async fn keep_sending(link: MirrorLink, spread: Arc<Signal<Spread>>) {
 }
 
 /// Sends the last entry, and then ever more of its ancestors until the mirror has the parent of the first.
-async fn send(link: &MirrorLink, chain: &Chain) -> Result<Ack, Fault> {
+async fn send(
+    copies: &Copies,
+    link: &MirrorLink,
+    spread: &Signal<Spread>,
+    chain: &Chain,
+    mut life: Option<Life>,
+) -> Result<Ack, Fault> {
     let mut count = 1;
     loop {
         let first = chain.entries.len().saturating_sub(count);
         let parent = chain.slot(first).parent.map(|parent| parent.bytes());
-        match link.append(parent, chain.entries[first..].iter().map(|entry| entry.bytes()).collect()).await? {
+        match link.append(parent, chain.entries[first..].iter().map(|entry| entry.bytes()).collect(), life).await? {
             Appended::Yes => return Ok(Ack::Has),
             Appended::Refused => return Ok(Ack::Refuses),
             Appended::LacksParent if first == 0 => return Err(Fault::Down("it is still catching up".into())),
             Appended::LacksParent => count *= 8,
+            Appended::Lives(now) => {
+                spread.change(|spread| spread.lives.insert(link.number, now));
+                match look(copies, chain, Look::Again).await {
+                    Ok(Ok(())) => life = Some(now),
+                    Ok(Err(_)) => return Ok(Ack::Refuses),
+                    Err(error) => return Err(Fault::Down(format!("it waits, since {}", error.of(ARCHIVE)))),
+                }
+            }
         }
     }
 }

@@ -23,10 +23,11 @@ pub struct Addressed {
 
 #[derive(Serialize, Deserialize)]
 pub enum Call {
-    /// A run of entries, oldest first, and the parent of the first.
+    /// A run of entries, oldest first, the parent of the first, and the mirror's life from before the archive showed the last.
     Append {
         parent: Option<Bytes>,
         entries: Vec<Bytes>,
+        life: Option<Life>,
     },
     Head,
     Beat(Box<Heartbeat>),
@@ -56,7 +57,12 @@ pub enum Appended {
     LacksParent,
     /// The mirror knows a later era, or has a rival.
     Refused,
+    /// The mirror has this life, and the call named another.
+    Lives(Life),
 }
+
+/// Names a stretch of time in which a mirror has forgotten nothing.
+pub type Life = [u8; 8];
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Head {
@@ -70,6 +76,13 @@ pub struct Head {
     pub is_failing: bool,
     /// Whether it only stands in for a mirror that is lost.
     pub is_stand_in: bool,
+    /// During an upgrade, another coordinator's answer may end before this.
+    #[serde(deserialize_with = "if_sent")]
+    pub life: Option<Life>,
+}
+
+fn if_sent<'a, D: serde::Deserializer<'a>>(from: D) -> Result<Option<Life>, D::Error> {
+    Ok(Option::deserialize(from).unwrap_or_default())
 }
 
 impl Head {
@@ -123,8 +136,13 @@ impl MirrorLink {
         self.mirror.answer(Addressed { to: self.number, ledger: self.ledger.get().copied(), call }).await
     }
 
-    pub async fn append(&self, parent: Option<Bytes>, entries: Vec<Bytes>) -> Result<Appended, Fault> {
-        let answer = self.ask(Call::Append { parent, entries }).await?;
+    pub async fn append(
+        &self,
+        parent: Option<Bytes>,
+        entries: Vec<Bytes>,
+        life: Option<Life>,
+    ) -> Result<Appended, Fault> {
+        let answer = self.ask(Call::Append { parent, entries, life }).await?;
         if let Answer::Appended(appended) = answer { Ok(appended) } else { Err(garbled()) }
     }
 

@@ -83,8 +83,20 @@ impl Findings {
         let in_era = || self.seen.iter().filter(move |seen| seen.chain.position().era == era);
         let mut candidates = in_era().filter(is_candidate).peekable();
         let mirrors_end = if candidates.peek().is_some() { Some(end_of(candidates)?) } else { None };
-        let follows = |seen: &&Seen| seen.is_archived && mirrors_end.is_none_or(|end| is_on(&seen.chain, end));
-        let head = in_era().rfind(follows).map(|seen| &seen.chain).or(mirrors_end)?;
+        // A paused write may have reached a minority of the mirrors, which have since forgotten its rival. So the archive is
+        // overruled only by an entry that most mirrors have shown.
+        let shown = in_era().rfind(|seen| seen.chain.tip.needs.is_met_by(seen.holders)).map(|seen| &seen.chain);
+        let archived = || in_era().filter(|seen| seen.is_archived).map(|seen| &seen.chain);
+        let is_disputed = |end: &Arc<Chain>| {
+            archived().any(|it| shown.is_none_or(|shown| is_on(it, shown)) && !is_on(it, end) && !is_on(end, it))
+        };
+        if mirrors_end.is_some_and(is_disputed) {
+            return None;
+        }
+        // A longer branch stands on a slot that the archive has filled otherwise.
+        let following = || archived().filter(|it| mirrors_end.is_none_or(|end| is_on(it, end)));
+        let is_end = |chain: &&Arc<Chain>| following().all(|it| it.head() == chain.head() || !is_on(it, chain));
+        let head = following().find(is_end).or(mirrors_end)?;
         let is_unpassed = |chain: &&Arc<Chain>| mirrors_end.is_none_or(|end| chain.position() >= end.position());
         let mut unpassed = in_era().map(|seen| &seen.chain).filter(|chain| is_on(head, chain)).filter(is_unpassed);
         unpassed.all(|chain| chain.tip.needs.is_met_by(self.counted(chain.tip.needs))).then_some(head)

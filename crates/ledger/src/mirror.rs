@@ -2,7 +2,11 @@
 //!
 //! A mirror takes an entry only on top of that entry's parent. So a mirror that has an entry has no rival to any of its
 //! ancestors, and any two majorities of mirrors share one that refuses the second of two rivals.
+//!
+//! A mirror that has forgotten the first rival would take the second from a writer that has been paused. So a mirror begins another
+//! [`Life`] at each start, and whenever its disk has gone back, and takes no entry that was sent to an earlier life.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -12,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 use tutti_store::{BODIES, Fault, Store};
 
-use crate::calls::{Addressed, Answer, Answers, Appended, Call, Head};
+use crate::calls::{Addressed, Answer, Answers, Appended, Call, Head, Life};
 use crate::entry::{Entry, Mark, Slot, Taken};
 use crate::heartbeat::Gossip;
 use crate::label::{self, Label, Labelled};
@@ -42,6 +46,9 @@ pub struct Mirror {
 struct Memory {
     /// `None` until the disk has been read.
     head: Option<Head>,
+    life: Life,
+    /// The entry whose append last began a life, since the disk lacked a slot that had been filled.
+    doubted: Option<Mark>,
     settles_at: Instant,
     fault: Option<Fault>,
     busy_since: Option<Instant>,
@@ -49,7 +56,8 @@ struct Memory {
 
 impl Mirror {
     pub fn new(number: u8, disk: Arc<dyn Store>, pack_entries: u64) -> Arc<Mirror> {
-        let memory = Memory { head: None, settles_at: Instant::now() + SETTLING, fault: None, busy_since: None };
+        let (life, settles_at) = (new_life(), Instant::now() + SETTLING);
+        let memory = Memory { head: None, life, doubted: None, settles_at, fault: None, busy_since: None };
         let (gossip, on_relayed, writing) = Default::default();
         Arc::new(Mirror { number, disk, pack_entries, gossip, on_relayed, writing, memory: Mutex::new(memory) })
     }
@@ -73,7 +81,7 @@ impl Mirror {
         let is_failing = self.disk_trouble().is_some();
         let memory = self.memory.lock();
         let is_settled = Instant::now() >= memory.settles_at;
-        Ok(Head { is_settled, is_failing, ..memory.head.expect("the disk has been read") })
+        Ok(Head { is_settled, is_failing, life: Some(memory.life), ..memory.head.expect("the disk has been read") })
     }
 
     /// Reads the disk again, in case it was changed under this process. The label and the era that are in memory never fall.
@@ -90,6 +98,9 @@ impl Mirror {
             let marked = layout::markers(&*self.disk).await?.last().copied();
             let eras = [marked, last.map(|last| last.era), label.map(|label| label.era)];
             let era = eras.into_iter().flatten().fold(known.era, u64::max);
+            if last < known.last {
+                self.memory.lock().life = new_life();
+            }
             self.memory.lock().head = Some(Head { label, era, last, ..Head::default() });
             match (label, stored) {
                 (Some(label), Labelled::As { label: stored, was_mended: false }) if label == stored => Ok(()),
@@ -140,22 +151,32 @@ impl Mirror {
         self.remember(|head| (head.last, head.era) = (head.last.max(position), head.era.max(era)));
     }
 
-    async fn append(&self, run: Vec<Slot>) -> Result<Appended, Fault> {
+    async fn append(&self, run: Vec<Slot>, life: Option<Life>) -> Result<Appended, Fault> {
         let (Some(first), Some(last)) = (run.first(), run.last()) else { return Ok(Appended::LacksParent) };
         let era = last.entry.position().era;
         if self.remember(|head| head.era) > era {
             return Ok(Appended::Refused);
+        }
+        let own_life = self.memory.lock().life;
+        if life != Some(own_life) {
+            return Ok(Appended::Lives(own_life));
         }
         if let Some(parent) = first.entry.parent
             && self.held_at(parent.position, era).await? != Some(parent)
         {
             return Ok(Appended::LacksParent);
         }
+        let filled = self.remember(|head| head.last);
         for slot in &run {
             let (mark, name) = (slot.entry.mark, slot.entry.position().name());
             match self.held_at(mark.position, era).await? {
                 Some(held) if held == mark => {}
                 Some(_) if mark.position.era == era => return Ok(Appended::Refused),
+                None if Some(mark.position) <= filled && self.memory.lock().doubted != Some(last.entry.mark) => {
+                    let mut memory = self.memory.lock();
+                    (memory.life, memory.doubted) = (new_life(), Some(last.entry.mark));
+                    return Ok(Appended::Lives(memory.life));
+                }
                 _ => {
                     if !self.disk.create(&name, slot.object()).await? {
                         // An abandoned call may have filled the slot since it was read.
@@ -230,9 +251,9 @@ impl Answers for Mirror {
                 self.on_relayed.get().inspect(|take| messages.iter().for_each(|message| take(message)));
                 Answer::Done
             }
-            Call::Append { parent, entries } => {
+            Call::Append { parent, entries, life } => {
                 let run = run_of(parent, entries).ok_or(Fault::Damaged)?;
-                Answer::Appended(self.locked(self.append(run)).await?)
+                Answer::Appended(self.locked(self.append(run, life)).await?)
             }
             Call::Create(name, object) => Answer::Created(self.write(&name, self.disk.create(&name, object)).await?),
             Call::Put(name, object) => self.write(&name, self.disk.put(&name, object)).await.map(|()| Answer::Done)?,
@@ -249,6 +270,10 @@ fn run_of(parent: Option<Bytes>, entries: Vec<Bytes>) -> Option<Vec<Slot>> {
         Some(Slot { parent: parent.replace(entry.clone()), entry })
     };
     entries.into_iter().map(slot_of).collect()
+}
+
+fn new_life() -> Life {
+    RandomState::new().hash_one(0).to_le_bytes()
 }
 
 fn another_ledger() -> Fault {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use tutti_records::{Edit, LeaderRecord, UploadId};
 
-use crate::append::Appender;
+use crate::append::{Appender, unattested};
 use crate::chain::Chain;
 use crate::choice::Findings;
 use crate::copies::{ARCHIVE, Copies};
@@ -56,6 +56,7 @@ impl Takeover<'_> {
         grace: Grace,
         yields: impl Fn(&LeaderRecord) -> bool,
     ) -> Result<Bid> {
+        let appender = Appender::new(self.copies);
         let (survey, findings) = match self.survey(grace).await {
             Ok((survey, findings)) if findings.takeover().is_some() => (survey, findings),
             Err(error @ Error::Unavailable(_)) => return Err(error),
@@ -77,13 +78,14 @@ impl Takeover<'_> {
         if self.fill_archive(&survey, head, head.position().era).await? == Filled::Forked {
             return Ok(Bid::Forked);
         }
-        // Mirrors that answer but take nothing would let each bid add a `Term`, and every survey would read them all. So a bidder
-        // first finishes the last of several, just as its writer would.
+        // Mirrors that answer but take nothing would let each bid add a `Term`, and every survey would read them all. And if
+        // the archive lost two entries that no mirror has, a third would stand on a hole. So a bidder first finishes any `Term` that
+        // it finds unconfirmed, just as its writer would.
         let confirmed = self.log.chain().map(|chain| chain.position());
-        if head.entries.iter().rev().take_while(|it| !it.attests && Some(it.position()) > confirmed).count() > 1 {
-            self.append(&survey, head).await?;
+        if !head.tip.last.attests && Some(head.position()) > confirmed {
+            self.append(&appender, &survey, head).await?;
         }
-        let appender = self.append(&survey, &chain).await?;
+        self.append(&appender, &survey, &chain).await?;
         Ok(Bid::Won(chain, appender))
     }
 
@@ -109,6 +111,7 @@ impl Takeover<'_> {
             .iter()
             .map(|link| async { within(PATIENCE, label::close_mirror(link, era)).await.ok().map(|()| link.number) });
         let closed = self.copies.only(MirrorSet::from_iter(join_all(closing).await.into_iter().flatten()));
+        let appender = Appender::new(self.copies);
 
         // Only what is read after the markers counts: a closed mirror takes no more entries of the earlier eras.
         let (survey, findings) = Takeover { copies: &closed, ..*self }.survey(Grace::AMPLE).await?;
@@ -119,7 +122,7 @@ impl Takeover<'_> {
         let gap = Entry::new(label.ledger, Position::start_of(era), Some(head.head()), vec![Edit::Gap(None)]);
         let chain = head.extended(&[gap]).0;
         let _always_closed = self.fill_archive(&survey, head, era).await?;
-        let appender = self.append(&survey, &chain).await?;
+        self.append(&appender, &survey, &chain).await?;
         tracing::warn!("the ledger's copies disagreed, and have been repaired: era {era} follows {}", head.position());
         Ok((chain, appender))
     }
@@ -131,16 +134,21 @@ impl Takeover<'_> {
             if shown.label.era < copying.label.era || !head.tip.closed.is_empty() {
                 copying.heading().await?;
             }
+            // An append reads these again, so none is taken on trust.
+            let unseen = unattested(head).filter(|slot| !shown.has(slot.entry.mark));
+            for slot in Vec::from_iter(unseen.filter(|slot| shown.loose.contains(&slot.entry.position()))) {
+                if copying.place(&slot, true).await? == Filled::Forked {
+                    return Ok(Filled::Forked);
+                }
+            }
             copying.entries(&shown.loose, Check::Names, |mark| shown.has(mark)).await
         };
         fill.await.map_err(|error| error.of(ARCHIVE))
     }
 
-    async fn append(&self, survey: &Survey, chain: &Arc<Chain>) -> Result<Appender> {
-        let appender = Appender::new(self.copies);
+    async fn append(&self, appender: &Appender, survey: &Survey, chain: &Arc<Chain>) -> Result<()> {
         appender.try_append(chain).await?;
-        self.log.take(chain.clone(), &survey.sources).await?;
-        Ok(appender)
+        self.log.take(chain.clone(), &survey.sources).await
     }
 }
 

@@ -15,6 +15,7 @@ use crate::error::{Error, Result};
 use crate::heartbeat::Role;
 use crate::node::Node;
 use crate::relay::Relay;
+use crate::upload::Names;
 use crate::waiting::Signal;
 use crate::window::Window;
 
@@ -28,6 +29,8 @@ pub struct Tenure {
     pub relay: Relay,
     /// Each mirror's, by its number, and the archive's.
     pub windows: Mutex<BTreeMap<Option<u8>, Arc<Window>>>,
+    /// The objects of each body that is sealed, and may still be accepted.
+    pub sealed: Mutex<BTreeMap<UploadId, Names>>,
 }
 
 /// The term's last confirmed entry, and those who hear of each change.

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
 use tokio::sync::{OnceCell, oneshot};
 use tokio::time::{sleep, timeout};
-use tutti_records::{Change, Reply, Request, UploadId};
+use tutti_records::{Change, NewBatch, Reply, Request, UploadId};
 
 use crate::append::{Appender, Overtaken};
 use crate::chain::Chain;
@@ -56,10 +56,11 @@ impl Term {
         node.is_salvaging.set(chain.is_just_restored());
         node.outflow.change(Outflow::forget_rate);
         node.role.set(Role::Leading { epoch });
-        let (work, has_ended, relay, windows): (Signal<_>, _, _, _) = Default::default();
+        let (work, has_ended, relay, windows, sealed): (Signal<_>, _, _, _, _) = Default::default();
         work.change(|work| *work = Work::carrying(upload::carried(&chain)));
         let told = Mutex::new(Told { chain, listeners: Vec::new() });
-        let tenure = Arc::new(Tenure { node: node.clone(), epoch, appender, work, told, has_ended, relay, windows });
+        let tenure =
+            Arc::new(Tenure { node: node.clone(), epoch, appender, work, told, has_ended, relay, windows, sealed });
         if tenure.work.read(|work| !work.carried.is_empty()) {
             node.spawn(upload::give_up_unclaimed(tenure.clone()));
         }
@@ -88,13 +89,24 @@ impl Term {
         Upload::resume(self.0.tenure.clone(), id)
     }
 
-    /// Carries a request out. The reply is confirmed, or is a fresh answer to a request that changed nothing.
+    /// Carries a request out. The reply is confirmed, or is a fresh answer to a request that changed nothing. If a batch now
+    /// waits on the request's body, the archive and most mirrors have shown that body since.
     pub async fn submit(&self, request: Request) -> Result<Reply> {
         if let (Request::Accept(_), Some(slot)) = (&request, self.0.tenure.chain().state().old_slot()) {
             let shut_out = || predecessor::shut_out(&*self.0.tenure.node.copies.archive, slot);
             self.0.has_shut_out_predecessor.get_or_try_init(shut_out).await?;
         }
-        submit(&self.0.tenure, &self.0.freshness, request).await
+        let tenure = &self.0.tenure;
+        let body = match request {
+            Request::Accept(NewBatch { body, .. }) | Request::Body { body, .. } => Some(body),
+            _ => None,
+        };
+        let names = body.and_then(|body| tenure.sealed.lock().get(&body.upload).cloned());
+        let reply = submit(tenure, &self.0.freshness, request).await?;
+        if let Some((body, names)) = body.zip(names) {
+            upload::secure(tenure, body, &names).await?;
+        }
+        Ok(reply)
     }
 
     /// The queues and the waiting batches, and then each change, before any caller or view shows it.

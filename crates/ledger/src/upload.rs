@@ -1,12 +1,17 @@
 //! Streams a body to every copy while it arrives, so that little is left to write at its seal.
+//!
+//! A refill copies only the bodies that batches wait on. So a write that has succeeded shows nothing until the body's entry is
+//! confirmed, and each copy is listed after that. A body whose chunks were written before its seal is listed at the seal too.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared};
-use futures::{FutureExt, StreamExt, channel::mpsc};
+use futures::stream::{self, FuturesUnordered};
+use futures::{FutureExt, StreamExt, TryStreamExt, channel::mpsc};
+use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 use tutti_records::{BodyRef, Digest, Edit, Seed, UploadId};
@@ -21,7 +26,8 @@ use crate::outflow::Write;
 use crate::quorum::{MirrorSet, Needs};
 use crate::tenure::Tenure;
 use crate::waiting::{PATIENCE, RETRY_PAUSE, Signal};
-use crate::{layout, object};
+use crate::window::Window;
+use crate::{label, layout, object};
 
 /// How long a seal waits for a needed copy whose writes fail.
 const FAILING_MAX: Duration = Duration::from_secs(1);
@@ -32,10 +38,14 @@ const CARRY_TIME: Duration = Duration::from_secs(15);
 type Object = Shared<BoxFuture<'static, (String, Bytes, Digest)>>;
 /// A mirror's number, or `None` for the archive.
 type CopyId = Option<u8>;
+/// The name and the hash of each of a body's objects.
+pub type Names = Arc<[(String, Digest)]>;
 
 #[derive(Default)]
 struct Progress {
     done: Vec<CopyId>,
+    /// Whether any chunk was sent before the seal.
+    has_early_chunks: bool,
     /// The last fault of each copy whose last write failed, and since when its writes have.
     failing: BTreeMap<CopyId, (Fault, Instant)>,
     /// Whether the seal has been answered, and if so whether the body was saved.
@@ -85,11 +95,10 @@ impl Upload {
     }
 
     fn named(tenure: Arc<Tenure>, id: UploadId) -> Upload {
-        let (node, progress) = (&tenure.node, Arc::<Signal<Progress>>::default());
-        let mirrors = node.copies.mirrors.iter().map(|link| (Some(link.number), link.store()));
-        let copies = mirrors.chain([(None, node.copies.archive.clone())]).map(|(copy, store)| {
+        let progress = Arc::<Signal<Progress>>::default();
+        let copies = Target::all(&tenure, id).into_iter().map(|target| {
             let (sender, objects) = mpsc::unbounded();
-            node.spawn(write_to(tenure.clone(), id, copy, Bounded(store), objects, progress.clone()));
+            tenure.node.spawn(target.write_all(objects, progress.clone()));
             sender
         });
         let copies = copies.collect();
@@ -149,6 +158,7 @@ impl Upload {
         if self.hasher.finalize() != digest {
             return Err(Error::WrongDigest);
         }
+        self.open.progress.change(|progress| progress.has_early_chunks = !self.chunks.is_empty());
         if !self.pieces.is_empty() {
             self.send_chunk();
         }
@@ -156,7 +166,10 @@ impl Upload {
         for (length, hash) in std::mem::take(&mut self.chunks) {
             chunks.push((length, hash.await));
         }
-        let (body, object) = Seal { seed, chunks }.object(self.open.id);
+        let seal = Seal { seed, chunks };
+        let (body, object) = seal.object(self.open.id);
+        let names = seal.names(body.upload).into_iter().chain([(layout::seal(body), body.seal)]);
+        self.open.tenure.sealed.lock().insert(body.upload, names.collect());
         self.send(std::future::ready((layout::seal(body), object, body.seal)).boxed().shared());
         let Upload { open, copies, .. } = self;
         drop(copies);
@@ -170,10 +183,9 @@ impl Open {
     async fn saved(&self) -> Result<()> {
         let (node, sealed_at) = (&self.tenure.node, Instant::now());
         let needs = Needs::most_of(self.tenure.chain().state().mirrors());
-        let is_enough =
-            |copies: &[CopyId]| copies.contains(&None) && needs.is_met_by(copies.iter().flatten().copied().collect());
         let mut has_doubted = false;
-        while timeout(RETRY_PAUSE / 4, self.progress.until(|progress| is_enough(&progress.done))).await.is_err() {
+        while timeout(RETRY_PAUSE / 4, self.progress.until(|progress| is_enough(&progress.done, needs))).await.is_err()
+        {
             self.tenure.why_not_saving().map_or(Ok(()), Err)?;
             let failure = self.progress.read(|progress| progress.failure(needs, node.copies.numbers()));
             // If the log cannot be written either, a `Note` shows that, and a standby that can write takes over.
@@ -194,6 +206,7 @@ impl Open {
 impl Drop for Open {
     fn drop(&mut self) {
         self.progress.change(|progress| *progress.is_saved.get_or_insert(false));
+        self.tenure.sealed.lock().remove(&self.id);
         self.tenure.work.change(|work| work.end_upload(self.id.number));
     }
 }
@@ -209,6 +222,38 @@ impl Progress {
             return Some(Error::Full);
         }
         blamed.next().map(|(copy, (fault, _))| Error::from(fault.clone()).of(&copy.map_or(ARCHIVE.into(), mirror_name)))
+    }
+}
+
+fn is_enough(copies: &[CopyId], needs: Needs) -> bool {
+    copies.contains(&None) && needs.is_met_by(copies.iter().flatten().copied().collect())
+}
+
+/// Returns once the archive and most mirrors have shown this body, or no batch waits on it. Its entry must be confirmed.
+pub(crate) async fn secure(tenure: &Arc<Tenure>, body: BodyRef, names: &Names) -> Result<()> {
+    let (node, needs) = (&tenure.node, Needs::most_of(tenure.chain().state().mirrors()));
+    let complete = |target: Target| async move {
+        while target.complete(names).await.is_err() {
+            sleep(RETRY_PAUSE).await;
+        }
+        target.copy
+    };
+    let enough = async {
+        let mut checks = FuturesUnordered::from_iter(Target::all(tenure, body.upload).into_iter().map(complete));
+        let mut done = Vec::new();
+        while !is_enough(&done, needs) {
+            done.push(checks.next().await.ok_or(Error::InDoubt)?);
+        }
+        Ok(())
+    };
+    // A restore may drop a batch that has no outcome.
+    let label = tenure.chain().label();
+    let is_finished = |chain: &Chain| chain.label() == label && chain.state().waiting().all(|(.., it)| it != body);
+    tokio::select! {
+        biased;
+        _ = node.log.until(is_finished) => Ok(()),
+        result = timeout(PATIENCE, enough) => result.unwrap_or(Err(Error::InDoubt)),
+        () = node.is_closed.until(|&is| is) => Err(Error::InDoubt),
     }
 }
 
@@ -229,60 +274,123 @@ pub(crate) async fn give_up_unclaimed(tenure: Arc<Tenure>) {
     tenure.work.change(|work| std::mem::take(&mut work.unclaimed).iter().for_each(|it| work.end_upload(it.number)));
 }
 
-/// Writes each object to one copy, and repeats a write that fails. Tending completes a copy that is still behind in the end.
-async fn write_to(
+/// One upload's way to one copy.
+struct Target {
     tenure: Arc<Tenure>,
     id: UploadId,
     copy: CopyId,
     store: Bounded,
-    objects: mpsc::UnboundedReceiver<Object>,
-    progress: Arc<Signal<Progress>>,
-) {
-    let window = tenure.windows.lock().entry(copy).or_default().clone();
-    // An upload waits for one turn at a time, so that uploads take turns with each other.
-    let (waiting, held) = (tokio::sync::Mutex::new(()), OnceCell::new());
-    let send = async |name: &str, bytes: Bytes| {
-        let (node, length) = (&tenure.node, bytes.len());
-        let mut write =
-            (copy != Some(node.options.number)).then(|| Write::begin(&node.outflow, length, copy.is_some()));
-        store.create(name, bytes).await.inspect(|_| write.iter_mut().for_each(|write| write.has_arrived = true))
-    };
-    let create = async |name: &str, bytes: Bytes| {
-        // A name has its chunk's hash. The seal comes after the listing, and its write makes each name in its folder durable.
-        let list = async || store.list(&layout::upload_folder(id)).await.unwrap_or_default();
-        let _place = window.place_if_small(bytes.len()).await;
-        if id.epoch < tenure.epoch && held.get_or_init(list).await.iter().any(|held| held == name) {
-            return Ok(false);
+    window: Arc<Window>,
+    /// An upload waits for one turn at a time, so that uploads take turns with each other.
+    waiting: tokio::sync::Mutex<()>,
+}
+
+impl Target {
+    fn all(tenure: &Arc<Tenure>, id: UploadId) -> Vec<Target> {
+        let copies = &tenure.node.copies;
+        let mirrors = copies.mirrors.iter().map(|link| (Some(link.number), link.store()));
+        let target = |(copy, store)| {
+            let window = tenure.windows.lock().entry(copy).or_default().clone();
+            Target { tenure: tenure.clone(), id, copy, store: Bounded(store), window, waiting: Default::default() }
+        };
+        mirrors.chain([(None, copies.archive.clone())]).map(target).collect()
+    }
+
+    /// Writes each object, and repeats a write that fails. Tending completes a copy that is still behind in the end.
+    async fn write_all(self, objects: mpsc::UnboundedReceiver<Object>, progress: Arc<Signal<Progress>>) {
+        let (copy, held, names) = (self.copy, OnceCell::new(), Mutex::new(Vec::new()));
+        let succeeds = |result: Result<(), Fault>| {
+            progress.change(|progress| match result.clone() {
+                Ok(()) => drop(progress.failing.remove(&copy)),
+                Err(fault) => progress.failing.entry(copy).or_insert((Fault::Full, Instant::now())).0 = fault,
+            });
+            result.is_ok()
+        };
+        let write = |object: Object| async {
+            let (name, bytes, hash) = object.await;
+            // A name has its chunk's hash. The seal comes after the listing, and its write makes each name in its folder durable.
+            let list = async || self.list().await.unwrap_or_default();
+            let is_held = self.id.epoch < self.tenure.epoch && held.get_or_init(list).await.contains(&name);
+            while !is_held && !succeeds(self.create(&name, bytes.clone()).await) {
+                sleep(RETRY_PAUSE).await;
+            }
+            names.lock().push((name, hash));
+        };
+        let save = async {
+            objects.for_each_concurrent(CHUNKS_AT_ONCE, write).await;
+            let names = std::mem::take(&mut *names.lock());
+            while progress.read(|it| it.has_early_chunks && it.is_saved.is_none())
+                && !succeeds(self.complete(&names).await)
+            {
+                sleep(RETRY_PAUSE).await;
+            }
+        };
+        let is_over = async {
+            if progress.find(|progress| progress.is_saved).await && !progress.read(|it| it.failing.contains_key(&copy))
+            {
+                sleep(PATIENCE).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = is_over => {}
+            () = self.tenure.ended() => {}
+            () = save => progress.change(|progress| progress.done.push(copy)),
         }
+    }
+
+    /// Lists the body, and writes each object that the copy lacks, from any copy that has it.
+    async fn complete(&self, names: &[(String, Digest)]) -> Result<(), Fault> {
+        let held = self.list().await?;
+        let lacking = Vec::from_iter(names.iter().filter(|(name, _)| !held.contains(name)).cloned());
+        let copy = |(name, hash): (String, Digest)| async move {
+            let payload = self.tenure.node.sources().payload(&name, hash).await;
+            let payload =
+                payload.map_err(|_| Fault::Down("it lacks a part of a body that no other copy gives".into()))?;
+            self.create(&name, object::wrap(&payload)).await
+        };
+        stream::iter(lacking).map(copy).buffer_unordered(CHUNKS_AT_ONCE).try_collect().await
+    }
+
+    async fn list(&self) -> Result<BTreeSet<String>, Fault> {
+        let (_place, folder) = (self.window.place_if_small(0).await, layout::upload_folder(self.id));
+        let (names, labelled) = futures::try_join!(self.store.list(&folder), self.is_ours())?;
+        labelled.map(|()| BTreeSet::from_iter(names))
+    }
+
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
+        if let Some(error) = self.tenure.node.why_not_fresh().filter(|_| self.copy.is_none()) {
+            return Err(Fault::Down(error.to_string()));
+        }
+        let _place = self.window.place_if_small(bytes.len()).await;
         if bytes.len() < CHUNK_BYTES {
-            return send(name, bytes).await;
+            return self.send(name, bytes).await;
         }
-        let turn = waiting.lock().then(async |_alone| window.turn().await).await;
-        window.write(turn, send(name, bytes)).await
-    };
-    let write = |object: Object| async {
-        let (name, bytes, _) = object.await;
-        loop {
-            // Only a copy with the ledger's label is written to. A mirror checks that for itself.
-            let barred =
-                tenure.node.why_not_fresh().filter(|_| copy.is_none()).map(|error| Fault::Down(error.to_string()));
-            let Err(fault) = (if let Some(fault) = barred { Err(fault) } else { create(&name, bytes.clone()).await })
-            else {
-                break progress.change(|progress| drop(progress.failing.remove(&copy)));
-            };
-            progress.change(|progress| progress.failing.entry(copy).or_insert((Fault::Full, Instant::now())).0 = fault);
-            sleep(RETRY_PAUSE).await;
+        let turn = self.waiting.lock().then(async |_alone| self.window.turn().await).await;
+        self.window.write(turn, self.send(name, bytes)).await
+    }
+
+    async fn send(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
+        let (node, copy) = (&self.tenure.node, self.copy);
+        let mut write =
+            (copy != Some(node.options.number)).then(|| Write::begin(&node.outflow, bytes.len(), copy.is_some()));
+        let (created, labelled) = futures::join!(self.store.create(name, bytes), self.is_ours());
+        let is_new = created?;
+        write.iter_mut().for_each(|write| write.has_arrived = true);
+        drop(write);
+        // No sweep would find a part of a body under a mount point, or in another ledger's archive.
+        if is_new && matches!(labelled, Ok(Err(_))) {
+            self.store.delete(name).await?;
         }
-    };
-    let is_over = async {
-        if progress.find(|progress| progress.is_saved).await && !progress.read(|it| it.failing.contains_key(&copy)) {
-            sleep(PATIENCE).await;
+        labelled?
+    }
+
+    /// The inner result says whether the copy has the ledger's label. A mirror checks that for itself.
+    async fn is_ours(&self) -> Result<Result<(), Fault>, Fault> {
+        if self.copy.is_some() {
+            return Ok(Ok(()));
         }
-    };
-    tokio::select! {
-        biased;
-        () = is_over => {}
-        () = tenure.ended() => {}
-        () = objects.for_each_concurrent(CHUNKS_AT_ONCE, write) => progress.change(|progress| progress.done.push(copy)),
+        let labelled = label::get(&self.store).await?.of(self.tenure.chain().label().ledger);
+        Ok(labelled.map(drop).map_err(|error| Fault::Down(error.to_string())))
     }
 }

@@ -47,34 +47,30 @@ const MUTATIONS: &[Mutation] = &[
     change(
         "ArchiveOverwrites",
         APPEND,
-        "archive.create(&position.name(), object).await?",
-        "$on && archive.put(&position.name(), object.clone()).await.is_ok() || $code",
+        "archive.create(&position.name(), slot.object()).await?",
+        "$on && archive.put(&position.name(), slot.object()).await.is_ok() || $code",
     ),
+    change("NoPackCheck", APPEND, "later.map(|later|", "later.filter(|it| !$on || it.era > position.era).map(|later|"),
+    change("NoEraCheck", APPEND, "let why = later", "$code.filter(|it| !$on || it.era == position.era)"),
     change(
-        "NoPackCheck",
+        "CheckBeforePut",
         APPEND,
-        "boundary(&self.copies, position).await?",
-        "$code.filter(|it| !$on || it.era > position.era)",
-    ),
-    change(
-        "NoEraCheck",
-        APPEND,
-        "boundary(&self.copies, position).await?",
-        "$code.filter(|it| !$on || it.era == position.era)",
+        "if which == Look::First && !self.fill(",
+        "let early = if $on { Some(look(&self.copies, chain, Look::First).await?) } else { None };
+        if $on && which == Look::Again { return Ok(Ok(())); } $code",
     ),
     change(
         "CheckBeforePut",
         APPEND,
-        "if !self.fill(",
-        "let early = if $on { Some(boundary(&self.copies, slot.entry.position()).await?) } else { None }; $code",
+        "look(&self.copies, chain, which).await",
+        "match early { Some(early) => Ok(early), None => $code }",
     ),
-    change("CheckBeforePut", APPEND, "later.map_or(", "early.unwrap_or(later).map_or("),
     change(
         "CheckBesideMirrors",
         APPEND,
-        "let result = match self.archive(",
-        "if $on && self.fill(&chain.last_slot(), chain.last_slot().object()).await == Ok(true) {
-            self.spread.change(|spread| spread.chain = Some(chain.clone()));
+        "let steps = async {",
+        "if $on && self.fill(&chain.last_slot()).await == Ok(true) {
+            self.spread.change(|spread| (spread.chain, spread.lives_before) = (Some(chain.clone()), lives.clone()));
             sleep(Duration::from_millis(1)).await;
         } $code",
     ),
@@ -138,7 +134,13 @@ const MUTATIONS: &[Mutation] = &[
         "mirrors_end.is_none_or(|end| is_on(",
         "mirrors_end.filter(|_| !$on).is_none_or(|end| is_on(",
     ),
-    change("RepairIgnoresArchive", CHOICE, "seen.is_archived && mirrors_end", "!$on && $code"),
+    change("RepairTrustsArchive", CHOICE, "mirrors_end.is_some_and(is_disputed)", "!$on && $code"),
+    change(
+        "RepairIgnoresArchive",
+        CHOICE,
+        "filter(|seen| seen.is_archived).map(",
+        "filter(|seen| !$on && seen.is_archived).map(",
+    ),
     change(
         "RepairIgnoresSilent",
         CHOICE,
@@ -198,7 +200,7 @@ const MUTATIONS: &[Mutation] = &[
     change(
         "DeleteOnUnconfirmed",
         APPEND,
-        "let result = match self.archive(",
+        "let lives = self.spread.read(",
         "for store in if $on { self.copies.stores() } else { Vec::new() } {
             let _ = crate::copying::Copying::new(chain, &self.copies.sources(), store).sweep().await;
         } $code",

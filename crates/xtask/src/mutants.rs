@@ -53,6 +53,7 @@ const MUTATIONS: &[Mutation] = &[
         code: "Ok(held.entry.mark == slot.entry.mark)",
         mutated: "if $on { Ok(true) } else { $code }",
     },
+    Mutation { name: "slot-check", file: "ledger/src/append.rs", code: "(!is_held)", mutated: "(!is_held && !$on)" },
     // An entry counts as confirmed before any mirror has it.
     Mutation {
         name: "mirror-check",

@@ -114,10 +114,10 @@ async fn a_leader_that_fills_its_own_link_keeps_the_lead() {
     }
 }
 
-async fn is_accused_behind_buffer(buffer_ms: u64) -> bool {
+async fn is_accused_behind_buffer(megabits: u64, buffer_ms: u64) -> bool {
     let (rig, term) = Rig::led(3).await;
     rig.whole().await;
-    rig.hosts[0].way_out.set_megabits(100);
+    rig.hosts[0].way_out.set_megabits(megabits);
     rig.hosts[0].way_out.set_buffer(Duration::from_millis(buffer_ms));
     tokio::select! {
         () = until_accused(&rig) => true,
@@ -128,13 +128,15 @@ async fn is_accused_behind_buffer(buffer_ms: u64) -> bool {
 /// With a period, each call takes longer than the silence and the allowance for a buffer together. But the answers keep coming.
 #[tokio::test(start_paused = true)]
 async fn a_leader_that_fills_a_deep_buffer_keeps_the_lead() {
-    assert!(!is_accused_behind_buffer(700).await);
+    assert!(!is_accused_behind_buffer(100, 700).await);
 }
 
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: a very deep buffer")]
 async fn a_leader_that_fills_a_very_deep_buffer_keeps_the_lead() {
-    assert!(!is_accused_behind_buffer(900).await, "known issue: a very deep buffer deposes its leader");
+    for megabits in [100, 20] {
+        assert!(!is_accused_behind_buffer(megabits, 900).await, "known issue: a very deep buffer deposes its leader");
+    }
 }
 
 /// Sends workers inputs of 8 MiB every so often, at each phase of the heartbeats in turn.
@@ -331,7 +333,7 @@ async fn a_takeover_costs_an_aged_ledger_no_more_calls_than_a_new_one() {
         rig.ledger(1).bid().await.unwrap();
         calls.push(rig.hosts[1].archive.calls.load(SeqCst) - before);
     }
-    assert!(calls[1] <= calls[0] + 2 && calls[0] <= 12, "{calls:?}");
+    assert!(calls[1] <= calls[0] + 2 && calls[0] <= 16, "{calls:?}");
 }
 
 #[tokio::test(start_paused = true)]

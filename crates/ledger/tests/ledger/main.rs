@@ -11,6 +11,7 @@ mod link;
 mod mirrors;
 mod outages;
 mod packs;
+mod pauses;
 mod recoveries;
 mod restores;
 mod rig;

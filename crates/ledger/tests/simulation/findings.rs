@@ -232,19 +232,22 @@ fn a_hole_in_the_archive_halts_nothing_while_the_only_mirror_is_silent() {
     });
 }
 
-/// Mirrors that had confirmed those entries, and then lost them, would leave the same copies.
+/// The second bidder finishes the first one's `Term`, so such a hole takes the mirrors' loss too.
 #[test]
 fn a_hole_beneath_unconfirmed_terms_halts_the_ledger_and_a_restore_then_loses_nothing() {
     play(async || {
         let (stage, leader) = Stage::new(1, 1).await;
-        let kept = stage.referee.head().unwrap();
+        let (kept, mirrored) = (stage.referee.head().unwrap(), leader.disk.snapshot());
         stage.crash_in_step_1(&leader).await;
         for _ in 0..2 {
             stage.start_all().await;
             let bidder = stage.coordinator(0).unwrap();
-            stage.doom(&bidder, Fate::CrashesAfter, Call::fills_slot);
+            let archived = stage.archive.snapshot();
+            stage
+                .doom(&bidder, Fate::CrashesAfter, move |call| call.fills_slot() && !archived.contains_key(&call.name));
             stage.begin(&bidder, async |user| user.bid().await.is_ok()).await.await.unwrap();
         }
+        stage.lose_both_groups(&[stage.archive.snapshot(), mirrored]);
         let [hole, above] =
             [1, 2].map(|later| Position { slot: kept.mark.position.slot + later, ..kept.mark.position });
         stage.change_archive(|objects| {

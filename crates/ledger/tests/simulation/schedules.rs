@@ -213,7 +213,7 @@ fn a_bidder_refills_an_archive_that_has_gone_back_with_no_repair() {
 fn a_repair_keeps_what_a_silent_mirror_may_have_confirmed() {
     play(async || {
         let stage = Stage::forked().await;
-        Command::Repair.run(&stage, vec![0, 1]).await.unwrap().unwrap();
+        assert!(Command::Repair.run(&stage, vec![0, 1]).await.unwrap().is_err(), "LOST: the repair has guessed");
         stage.finish().await;
     });
 }
