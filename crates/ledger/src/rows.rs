@@ -21,12 +21,12 @@ pub type Key = [u8; 24];
 pub type Failure = Box<dyn Error + Send + Sync>;
 /// A node's checksum. An empty node has the default, and is not stored.
 type Sum = [u8; 8];
-/// A node's level, and its place in that level.
-type Place = [u8; 3];
+/// A node's key in the file.
+type Place = [u8; 24];
 type Leaf = BTreeMap<Key, Bytes>;
 
-const NODES: TableDefinition<&Place, &[u8]> = TableDefinition::new("nodes");
-const ROOT: Place = [0; 3];
+const NODES: TableDefinition<&Place, &[u8]> = TableDefinition::new("subjects");
+const ROOT: Place = [0; 24];
 
 /// The checksums of 256 nodes, in rows of 16, since serde takes no longer array.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -63,9 +63,7 @@ impl Rows {
 
     fn empty(database: Arc<Database>) -> Result<Rows, Failure> {
         let transaction = database.begin_write()?;
-        for table in Vec::from_iter(transaction.list_tables()?) {
-            transaction.delete_table(table)?;
-        }
+        transaction.delete_table(NODES)?;
         Rows::commit(database, transaction, Branch::default(), None)
     }
 
@@ -76,8 +74,8 @@ impl Rows {
     /// The row's bytes, of which an absent row has none.
     pub fn get(&self, key: &Key) -> Result<Bytes, Failure> {
         let [high, low] = path_of(key);
-        let mut branch: Branch = self.node([1, high, 0], self.root.0.as_flattened()[usize::from(high)])?;
-        Ok(self.node::<Leaf>([2, high, low], *branch.child(low))?.remove(key).unwrap_or_default())
+        let mut branch: Branch = self.node(place_of(&[high]), self.root.0.as_flattened()[usize::from(high)])?;
+        Ok(self.node::<Leaf>(place_of(&[high, low]), *branch.child(low))?.remove(key).unwrap_or_default())
     }
 
     fn node<T: Default + DeserializeOwned>(&self, place: Place, sum: Sum) -> Result<T, Failure> {
@@ -100,17 +98,17 @@ impl Rows {
         let mut nodes = transaction.open_table(NODES)?;
         for of_branch in added.chunk_by(|one, other| one.0[0] == other.0[0]) {
             let [high, _] = of_branch[0].0;
-            let mut branch: Branch = self.node([1, high, 0], *root.child(high))?;
+            let mut branch: Branch = self.node(place_of(&[high]), *root.child(high))?;
             for of_leaf in of_branch.chunk_by(|one, other| one.0 == other.0) {
                 let [_, low] = of_leaf[0].0;
-                let mut leaf: Leaf = self.node([2, high, low], *branch.child(low))?;
+                let mut leaf: Leaf = self.node(place_of(&[high, low]), *branch.child(low))?;
                 for (_, key, bytes) in of_leaf {
                     let row = leaf.entry(*key).or_default();
                     *row = [&row[..], bytes].concat().into();
                 }
-                *branch.child(low) = put(&mut nodes, [2, high, low], &leaf)?;
+                *branch.child(low) = put(&mut nodes, place_of(&[high, low]), &leaf)?;
             }
-            *root.child(high) = put(&mut nodes, [1, high, 0], &branch)?;
+            *root.child(high) = put(&mut nodes, place_of(&[high]), &branch)?;
         }
         drop(nodes);
         Rows::commit(self.database.clone(), transaction, root, last)
@@ -136,6 +134,14 @@ fn put(nodes: &mut Table<&Place, &[u8]>, place: Place, node: &impl Serialize) ->
     let encoded = encode(node);
     nodes.insert(&place, &*encoded)?;
     Ok(sum_of(&encoded))
+}
+
+/// The place of the node at the end of this path from the root, which is the first level.
+fn place_of(path: &[u8]) -> Place {
+    let mut place = Place::default();
+    place[0] = path.len() as u8 + 1;
+    place[1..=path.len()].copy_from_slice(path);
+    place
 }
 
 fn path_of(key: &Key) -> [u8; 2] {
