@@ -29,6 +29,27 @@ An archive that was behind looks like one that was level, since it took no write
 [would leave a gap](etcd-ledger/archive-outages.md#what-to-do-during-an-outage) after each replay that has lost nothing. So with `--serve-without-archive`, this limit holds only as long as ids must have no gaps.
 Workers could remember ids too, and [once did](etcd-ledger/rollback.md#marks-that-workers-kept-since-deleted). That is one more memory, which can go back with the others.
 
+## An old archive, one old mirror, and a silent one
+
+Of three mirrors, the second is cut off while the first, the third and the archive confirm some entries. The first and the archive are put back to before those entries, and the third stays silent.
+In another run, those entries were never made, the first has merely restarted, and the third's zone is gone for good. The archive and the two mirrors that answer hold the same bytes in both runs, and hear the same silence.
+The cluster must go on in the second run, since it promises to work without any one zone. So it goes on in the first too. It could not have left evidence on the second mirror, since it must also confirm entries while that one is cut off.
+
+Every cure must therefore wait in the second run, for as long as the zone is gone. The model tried the weakest such cure, `DistrustsRestarts`: a mirror that has restarted counts only when all answer. That loses nothing with these faults, and **stops after a single
+restart while one zone is down,** with no copy at fault. The ledger waits 10 s for the third mirror instead. A `--mark-file` is one more memory, which turns the loss into a halt if it survives.
+
+## A write that stays paused while copies go back again and again
+
+A writer learns of the copies only by calls, and can be paused between any two. Before each call, put that call's group back to what it held, in memory and on disk, in a run with no faults. Afterwards, refill it from the other group.
+Only one group forgets at a time, and the writer gets every answer of the sound run. So it confirms its entry, which the copies may have given to a rival meanwhile. Each further call raises the number of faults that this takes, and leaves the limit. Only a clock could end it.
+
+[The rules](one-log/pauses.md) bear a pause across one refill, unless a mirror comes back with its memory, or with a disk from during that pause. An answer can also be delayed after its last check, and arrive after a restore.
+
+## A member that is resumed with its clocks
+
+A member that is resumed from a snapshot of its memory, with every clock set back to match, is byte for byte the member at that earlier time, which must vote and answer. Only another member that saw it since can know better, and in a cluster that works with one member
+silent, that may be the silent one. The archive then forgets, and the mirrors refill it.
+
 ## An idempotency key is lost
 
 A `POST` whose key has been lost looks like a `POST` with a new key. The cluster can accept both or refuse both. While a damaged pack may still be mended, it refuses every key in that pack's range.

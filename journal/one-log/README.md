@@ -6,7 +6,7 @@ only one of the two groups forgets. The price is that most coordinators must run
 and that a restore no longer brings back settings or waiting batches from beyond a hole.
 
 [The rules](models/chosen/SPEC.md) are numbered as below. Beside this page are the decisions on [the records](records.md), [the stores](stores.md),
-[the members](members.md), [the import](import.md), [the simulation](simulation.md), [the coordinator](coordinator.md), [the cluster's simulator](simulator.md), [the harness](harness.md), [the checks](checks.md), [the cost](cost.md) and [the deployment](deployment.md). The
+[the members](members.md), [the import](import.md), [the simulation](simulation.md), [the coordinator](coordinator.md), [the cluster's simulator](simulator.md), [the harness](harness.md), [the checks](checks.md), [paused writes](pauses.md), [the cost](cost.md) and [the deployment](deployment.md). The
 files `tests-*.md` say where each test of the replaced ledger went.
 
 ## The problem
@@ -79,7 +79,7 @@ None of these changes a modelled rule.
 | `Mirrors` is appended by the leader, at a call | The command takes a term of its own | That also works on stopped disks and with `--lost`, so there is one way and not two. It costs one takeover |
 | Each new leader races the archive | The race runs beside the term | SeaweedFS 4.18 takes 8 s over four rival creates. Meanwhile the mirrors refuse a second entry |
 | A fork imports a backup | It is a restore into an empty archive, whose `Gap` has a new id | No second path through the entries |
-| The cache is checksummed | Each row also names the next row's key | A checksum shows a changed value, but not a missing key, and a missing key is a second id |
+| The cache is checksummed | Its rows are a Merkle tree | A row's checksum shows a changed value, but not a missing or an earlier row, and a missing key is a second id |
 | A mirror that has just started counts after 10 s, or when all answer | It also counts once it has taken an entry, or has copied up to a leader's | Otherwise a leader that dies just after a standby's restart would cost 10 s |
 
 ## Where it halts, though another mode might go on

@@ -24,7 +24,7 @@ The figures for raft-rs come from a trial that preceded this crate.
 **The start check** (`check.rs`). Until it passes, a member only reports its log and gives out files.
 
 1. *Warm:* a leader commits a fresh entry without it, and sends its catalogue and term. *Cold:* it asks every other member twice, nobody
-   may restart in between, and it takes the best log and the highest term. The two are tried side by side.
+   may restart in between, and it takes the best log of [the commonest ledger](#two-catalogues), and the highest term. The two are tried side by side.
 2. It reads its newest 4 GiB of files, and fetches every blob that it lacks or has damaged.
 3. It spends its vote in that term, saves all this with one rename, and starts Raft.
 
@@ -40,6 +40,21 @@ and not in the catalogue is *buried* for ever, and that one test serves both the
 **The client** asks the last leader. After 50 ms it asks the others only whether they lead, so a slow chunk is not sent three times. Each call
 has an id, so a create that the client repeats across an election still learns that it won.
 
+## Two catalogues
+
+Members that all start without their disks begin another catalogue, and what they write stays under the mount points. Terms cannot order two catalogues, and Raft cannot tell them apart. So a leader commits a random **identity**
+before a catalogue's label (`lineage.rs`). It is an ordinary name that no list shows, so no format or message changed, and an older catalogue gets one at its next write.
+
+| The start check meets | The member |
+|---|---|
+| Several ledgers, at a cold start | Takes the one that the most disks have. It waits if two tie, or while another member runs on a rival catalogue |
+| A ledger on its disk, and a catalogue with no label | Waits |
+| A ledger on its disk, and another ledger | Copies its own to `set-aside-…/` in its folder, in an archive's layout and without bodies, and then follows |
+| A journal that it cannot read | Reports no log, and follows only a catalogue in which a ledger has been begun. A cold start needs most logs |
+
+Raising the term to the clock at each cold start would also prefer the catalogue that ran last. But one clock that was once ahead would then decide. A new field in the catalogue would have changed the journal's format, and ended upgrades of one member at a time.
+An identity counts only in a log that has a later write, since a leader's first attempt at one may never have been committed.
+
 ## What was tried, and what failed
 
 | First idea | What was wrong | Now |
@@ -50,7 +65,7 @@ has an id, so a create that the client repeats across an election still learns t
 | A leader whose lease lapses hands over to a random member | With two slow members of five, a call waited 1,031 ms | It falls silent, and the fastest wins |
 | It is silent only while its lease is lapsed | At 45 ms each way, a late answer woke it again and again: 3,697 ms | It stays silent for up to 1 s: 558 ms |
 | A new catalogue begins at term 0 | After all disks were emptied, one older disk had the best log, and won a cold start | Its terms begin at the time in milliseconds |
-| Any disk from before that is only an old disk | Members that had all started before their disks were mounted erased each disk as it came back | A disk with a label waits while the others' catalogue is empty |
+| Any disk from before that is only an old disk | Members that had all started before their disks were mounted erased each disk as it came back | A disk with a label waits while the others' catalogue has none |
 | Number a blob in the journal's term | A deposed leader numbered one in its successor's term, above that term's floor, and it was never swept. 11 of 7,500 storms ended untidy; the one that I traced had this cause | Only a term that the member has led |
 | Disown a forgotten campaign's votes in answers to votes | They come in answers to heartbeats and snapshots too. openraft then panics in the leader: 1 of 17,000 storms | They are disowned in every answer |
 | Tokio's own watch channel | It wakes receivers in an order that only an unstable flag can seed | `runtime.rs` wraps it, and a test shows that seeds replay |
@@ -149,12 +164,10 @@ So [the growth](../../docs/known-issues.md#limits-that-can-be-exceeded) stays, a
 
 ## Limits
 
-- A member that is resumed from a snapshot of its memory, with no jump of any clock, runs no start check. That is an archive that forgets.
+- A member that is resumed from a snapshot of its memory, with no jump of any clock, runs no start check. That is an archive that forgets, and [no rule can see it](../limits.md#a-member-that-is-resumed-with-its-clocks).
 - A cold start needs every member, and a readable disk on each. With one of three down, a second that restarts, or is paused for over 2 s,
   waits for the first.
 - A member goes on without a blob only once every other has said that it has none. So a blob that is damaged on all that run holds up a start,
   or a follower that catches up, until the rest return.
-- A disk that is replaced does not get back a pushed blob whose entry is yet to be proposed. If the leader's copy is then damaged within
-  that same write, the object reads as damaged.
 - Files beyond the newest 4 GiB are checked only when they are read, and by scrubbing, at one file every 5 s.
 - The timers suit round trips of up to about 70 ms between most members.

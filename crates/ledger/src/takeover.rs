@@ -116,6 +116,9 @@ impl Takeover<'_> {
         // Only what is read after the markers counts: a closed mirror takes no more entries of the earlier eras.
         let (survey, findings) = Takeover { copies: &closed, ..*self }.survey(Grace::AMPLE).await?;
         let head = findings.repair().ok_or_else(|| must_hear_more(&survey, &findings))?;
+        if findings.archive.era < era {
+            return Err(Error::Unavailable("it has lost the marker of the repair".into()).of(ARCHIVE));
+        }
         if head.position().era >= era {
             return Err(Error::Unavailable("another repair has got further".into()));
         }

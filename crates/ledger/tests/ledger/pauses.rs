@@ -156,6 +156,24 @@ async fn a_repair_does_not_overrule_the_archive_for_what_a_silent_mirror_may_hav
     assert_eq!(rig.lead(0).await.epoch(), epoch + 1);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_repair_whose_marker_the_archive_has_forgotten_begins_no_era() {
+    let (rig, _term) = Rig::led(1).await;
+    rig.whole().await;
+    rig.stop_all();
+    let (copies, before) = (rig.stopped_copies().await, rig.archive.snapshot());
+    rig.hosts[0].disk.spoil(|kind, name| (kind == Kind::Write && name.contains("eras/")).then_some(Spoil::Hold));
+    let forgetting = async {
+        until("the marker", async || !rig.archive.names("eras/").is_empty()).await;
+        rig.archive.objects.replace(before.clone());
+        rig.hosts[0].disk.heal();
+    };
+    assert!(tokio::join!(admin::repair(&copies), forgetting).0.is_err());
+    assert_eq!(rig.archive.snapshot(), before);
+    rig.start_all();
+    prove(&rig.lead(0).await, 1..=1).await;
+}
+
 /// The leader and then two bidders die between the archive and the mirrors, and the archive loses the first two entries.
 #[tokio::test(start_paused = true)]
 async fn no_bidder_builds_on_two_entries_that_only_the_archive_has() {
