@@ -184,7 +184,8 @@ async fn no_bidder_builds_on_two_entries_that_only_the_archive_has() {
     let _in_doubt = tokio::time::timeout(Duration::from_millis(50), term.submit(Request::Revoke("w".into()))).await;
     rig.stop(0);
     for bidder in [1, 2, 1, 2] {
-        assert!(rig.ledger(bidder).bid().await.is_err());
+        let error = rig.ledger(bidder).bid().await.err().unwrap().to_string();
+        assert!(error.contains("take no writes"), "{error}");
         rig.start(bidder);
         sleep(Duration::from_secs(11)).await;
     }

@@ -188,9 +188,12 @@ fn mirrors_refuse_an_entry_of_a_closed_era() {
         let (before, gate) =
             (stage.archive.snapshot(), stage.doom(&sleeper, Fate::Stalls, |call| call.verb == Verb::Append));
         let change = stage.begin_change(&sleeper).await;
+        let with_entry = stage.archive.snapshot();
         stage.archive.replace(before);
         Command::Repair.run(&stage, Vec::new()).await.unwrap().unwrap();
         Command::Status.run(&stage, Vec::new()).await.unwrap().unwrap();
+        // The archive forgets the repair too, so that only the mirrors can stop the entry.
+        stage.archive.replace(with_entry);
         gate.open();
         change.await.unwrap().unwrap().unwrap_err();
         stage.finish().await;
@@ -253,13 +256,15 @@ fn new_mirrors_count_only_with_most_of_the_old() {
         let (stage, old) = Stage::new(3, 1).await;
         stage.referee.expect_repairs();
         old.term.take();
-        let (appends, before) = (AtomicUsize::new(0), Arc::new(parking_lot::Mutex::new(None)));
+        let disk = old.disk.clone();
+        let last_slot = move || disk.snapshot().into_keys().rfind(|name| name.starts_with(LOG));
+        let (slot_before, before) = (last_slot(), Arc::new(parking_lot::Mutex::new(None)));
         let (archive, with_term) = (stage.archive.clone(), before.clone());
         // The old mirror takes the command's `Term`, and then hears nothing more but the command's reads.
         let gate = stage.network.rule(move |call| {
             if call.to == Place::Mirror(0) && call.verb == Verb::Append {
                 with_term.lock().get_or_insert_with(|| archive.snapshot());
-                return (appends.fetch_add(1, Relaxed) > 0).then_some(Fate::Fails);
+                return (last_slot() != slot_before).then_some(Fate::Fails);
             }
             let is_cut = call.from.number == Some(0) && call.to != Place::Disk(0) || call.verb == Verb::Beat;
             is_cut.then_some(Fate::Fails)
