@@ -4,7 +4,6 @@
 
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tutti_ledger::Error;
 use tutti_records::{Cancel, NewBatch, Request};
