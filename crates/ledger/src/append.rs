@@ -63,7 +63,7 @@ struct Spread {
 pub struct Appender {
     copies: Copies,
     spread: Arc<Signal<Spread>>,
-    /// When the append under way began, and the archive's last fault in it.
+    /// When the append under way began, or its step 4 did, and the archive's last fault in it.
     under_way: Mutex<Option<(Instant, Option<Error>)>>,
     _senders: JoinSet<()>,
 }
@@ -83,6 +83,7 @@ impl Appender {
         let steps = async {
             self.archive(chain, Look::First).await?;
             self.mirror(chain, lives).await?;
+            *self.under_way.lock() = Some((Instant::now(), None));
             self.archive(chain, Look::Again).await
         };
         let result = steps.await;
