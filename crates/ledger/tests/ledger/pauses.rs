@@ -183,6 +183,7 @@ async fn no_bidder_builds_on_two_entries_that_only_the_archive_has() {
     rig.mirrors().for_each(|disk| disk.spoil(|kind, name| (kind == Kind::Write && name.contains("log/")).then(down)));
     let _in_doubt = tokio::time::timeout(Duration::from_millis(50), term.submit(Request::Revoke("w".into()))).await;
     rig.stop(0);
+    drop(term);
     for bidder in [1, 2, 1, 2] {
         let error = rig.ledger(bidder).bid().await.err().unwrap().to_string();
         assert!(error.contains("take no writes"), "{error}");
