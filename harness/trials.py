@@ -98,7 +98,7 @@ def outage(dealer):
     kill(victims)
     record.demand("P6", "the status says that batches are refused", clients.leader_refuses, NOTICE_S_MAX)
     for at in range(len(clients.api.urls)):
-        clients.api.post(at, clients.supply.valid(), clients.new_key(), too_few_workers=True)
+        clients.api.post(at, clients.supply.valid(), clients.new_key(), REWIND, too_few_workers=True)
         clients.api.post(at, *clients.keyed[-1])
     start(victims)
     record.write("mended", fault=dealer.name, recovered=dealer.demand_ready() and clients.quiesce())
