@@ -177,7 +177,7 @@ class Clients:
         """Only a batch that names its id is saved off the chain. So this keeps such failures in the load."""
         batch_id = self.last_acknowledged + 1
         while not self.stopped.is_set():
-            answer = self.api.put(at, batch, batch_id)
+            answer = self.api.put(at, batch, batch_id, may_repeat=True)
             if answer.status == 202:
                 self.note_saved(batch_id, batch, None, False)
                 return batch_id

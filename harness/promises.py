@@ -58,6 +58,18 @@ def nothing_saved_is_lost(history):
             yield "P1", audit, f"{history.saved.ever()} ids were given out, and outcomes end at {audit['last_id']}"
 
 
+def repeats_a_post(history, ack):
+    """Whether a PUT's id may be that of a POST of the same batch. The same bytes under the same id are no new submission."""
+    return ack.get("may_repeat") and any(
+        post["batch"] == ack["batch"]
+        and "named" not in post
+        and post["began"] < ack["at"]
+        and post["query"].get("rewind") != "true"
+        and (post["body"] == ack["body"] or post["sent"] and post["status"] is None)
+        for post in history.posts
+    )
+
+
 @check
 def an_id_names_one_submission(history):
     by_id, by_key, first_sent = {}, {}, {}
@@ -66,7 +78,7 @@ def an_id_names_one_submission(history):
         if post["sent"] or post["status"] == 202:  # An open upload has no id before its seal.
             sealed = post.get("sealed") or post["began"]
             first_sent[post["submission"]] = min(sealed, first_sent.get(post["submission"], sealed))
-    for ack in history.acks:
+    for ack in (ack for ack in history.acks if not repeats_a_post(history, ack)):
         batch_id = ack["body"]["batch_id"]
         if (first := by_id.setdefault(batch_id, ack))["submission"] != ack["submission"]:
             yield "P1", ack, f"id {batch_id} went to {ack['batch']}, and to {first['batch']} on line {first['line']}"
