@@ -22,6 +22,7 @@ One pure function, `Evidence::is_kept_by`, says whether a chain keeps it: the ch
 | Every coordinator watches the archive for evidence | Built first. It broke the bound on an idle standby's calls. Now each watches its own disk, and only the leader the archive |
 | Salvage any proof that verifies, attested or not | Rejected. Such a proof may have lost its slot to a cancel, and the model refuses it (`FoundTakesUnproven`). A restore keeps it if the operator says that nobody cancelled |
 | Count every unattested id of a closed era as evidence | Rejected for the archive. A leader that a restore deposes can fill one more slot there, so a restore beside a running cluster would halt it. A mirror takes no such entry, so there it counts |
+| Have a second restore keep a longer log whenever the first has saved no batch | Built first. A batch that had shown as lost was then proven, which an older test forbids: its client may have sent it again. So the longer log wins by itself only if nobody has led |
 | Stop a restore at any damage | Only for what a disk fails to read, since that may pass. Bytes with a wrong hash will not get better, so the plan names them |
 
 A restore still merges nothing. Waiting batches and settings beyond a hole are given up, and the plan names each queue whose settings or keys go back.

@@ -6,8 +6,8 @@
 
 **Cause.** The highest era always won, and an era is a time. One old `--from` turned the whole command into an import.
 
-**Fix.** A restore after which nothing was saved gives way to a longer log. Otherwise the plan names that log, with its `--at`. Two restores that know nothing of each other are two histories, and the operator chooses. An old backup is left out if a new one is given.
+**Fix.** A restore after which nobody has led gives way to a longer log. Otherwise the plan names that log, with its `--at`. Two restores that know nothing of each other are two histories, and the operator chooses. An old backup is left out if a new one is given.
 
 **Cost.** A restore of a restored ledger traces one more chain.
 
-**Test.** `a_second_restore_keeps_a_longer_log_unless_the_first_has_saved_something`, and `a_restore_by_a_fast_clock_does_not_pass_for_later_than_the_next`.
+**Test.** `a_second_restore_keeps_a_longer_log_unless_a_leader_has_served_the_first`, and `a_restore_by_a_fast_clock_does_not_pass_for_later_than_the_next`.

@@ -138,7 +138,7 @@ impl Reading {
         if at.is_some() {
             return Ok((kept.chain, None));
         }
-        // A restore after which nothing was saved stands in no longer log's way.
+        // A restore after which nobody has led stands in no longer log's way.
         let (latest, mut passed_over) = (kept.chain.clone(), None);
         for era in latest.state().restores().iter().rev().map(|restore| restore.era) {
             let Some(&parent) = latest.tip.closed.iter().rfind(|last| last.position.era < era) else { break };
@@ -269,15 +269,9 @@ impl Reading {
         unconfirmed.map(verdict).max().unwrap_or(Verdict::Keep)
     }
 
-    /// Whether the entries from this era on hold only what a leader writes by itself after a restore.
+    /// Whether nobody has led from this era on. No client has then heard that an id is lost, and sent its batch again.
     fn is_idle_since(&self, era: u64) -> bool {
-        use Edit::*;
-        let is_idle = |edit: &Edit| {
-            matches!(
-                edit,
-                Note | Term { .. } | Gap(_) | Drop { .. } | Found { .. } | Key { .. } | VerifyingKey { .. } | Revoke(_)
-            )
-        };
+        let is_idle = |edit: &Edit| matches!(edit, Edit::Note | Edit::Gap(_));
         let mut since = self.all.pool.entries.values().filter(|entry| entry.position().era >= era);
         self.all.pool.packs.keys().all(|first| first.era < era) && since.all(|entry| entry.edits().iter().all(is_idle))
     }

@@ -113,21 +113,23 @@ async fn a_failed_read_at_any_moment_of_a_restore_loses_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_second_restore_keeps_a_longer_log_unless_the_first_has_saved_something() {
-    for has_saved in [false, true] {
+async fn a_second_restore_keeps_a_longer_log_unless_a_leader_has_served_the_first() {
+    for has_led in [false, true] {
         let (rig, term) = Rig::led(1).await;
         let old = rig.back_up().await;
         save(&term, "waits").await.unwrap();
         let right = rig.back_up().await;
         rig.put_back(&nothing());
-        let term = rig.restore(&[&old], proving(1)).await.unwrap();
-        if has_saved {
-            prove(&term, 2..=2).await;
+        let first = admin::plan_restore(&rig.stopped_copies().await, vec![old], proving(1)).await.unwrap();
+        first.carry_out().await.unwrap();
+        if has_led {
+            rig.start_all();
+            assert!(outcome(&rig.lead(0).await.view(), 1).await.unwrap().is_lost());
         }
         rig.stop_all();
         let plan = admin::plan_restore(&rig.stopped_copies().await, vec![right], proving(2)).await.unwrap();
-        assert_eq!(plan.to_string().contains("passed over a longer log"), has_saved, "{plan}");
-        assert_eq!(plan.carry_out().await.unwrap().state().batch(QUEUE, 1).is_none(), has_saved);
+        assert_eq!(plan.to_string().contains("passed over a longer log"), has_led, "{plan}");
+        assert_eq!(plan.carry_out().await.unwrap().state().batch(QUEUE, 1).is_none(), has_led);
     }
 }
 

@@ -298,8 +298,6 @@ mod tests {
                 waived.extend(flags.iter().filter(waives).map(|other| format!("{name} {flag} {other}")));
             }
         }
-        // A new archive gives no batch up, so this flag has nothing to decide there.
-        waived.retain(|pair| pair != "init --waiting=1 --new-archive");
         assert_eq!(waived, [""; 0]);
     }
 

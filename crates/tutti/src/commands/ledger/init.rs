@@ -14,7 +14,7 @@ pub struct Options {
     // Lets a ledger go on with another archive. Off, since one that was merely not mounted would be given up in
     // silence, and old mirrors would then give ids out again. Turn it on once, when the archive cannot be got back:
     // journal/one-log/README.md.
-    #[arg(long, conflicts_with_all = ["from", "last_id"])]
+    #[arg(long, conflicts_with_all = ["from", "last_id", "waiting"])]
     new_archive: bool,
     /// More of an earlier version's ledger: a backup, an archive, a data folder, a database or a mark. May be repeated
     #[arg(long, value_name = "OLD")]
