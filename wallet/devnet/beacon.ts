@@ -9,15 +9,16 @@ export async function serveBeacon({ client, url: anvil }: Chain): Promise<string
 
   /** Anvil can make several blocks in one second. */
   async function blobsAt(time: bigint, query: string): Promise<string[]> {
+    const timeOf = async (blockNumber: bigint) => (await client.getBlock({ blockNumber })).timestamp;
+    const end = (await client.getBlockNumber()) + 1n;
+    let [first, high] = [1n, end];
+    while (first < high) {
+      const middle = (first + high) / 2n;
+      [first, high] = (await timeOf(middle)) < time ? [middle + 1n, high] : [first, middle];
+    }
     const blobs = [];
-    let block = await client.getBlock();
-    for (
-      ;
-      block.number > 0n && block.timestamp >= time;
-      block = await client.getBlock({ blockHash: block.parentHash })
-    ) {
-      if (block.timestamp !== time) continue;
-      const response = await fetch(`${anvil}/eth/v1/beacon/blobs/${block.number}${query}`);
+    for (let number = first; number < end && (await timeOf(number)) === time; number++) {
+      const response = await fetch(`${anvil}/eth/v1/beacon/blobs/${number}${query}`);
       blobs.push(...((await response.json()) as { data: string[] }).data);
     }
     return blobs;
