@@ -45,18 +45,18 @@ Each folder of [models/](models/) has no dependencies, and its `results/` has th
 
 | Part of `chosen` | Size | Result |
 |---|---|---|
-| Exhaustive | 19 complete searches, 32 million states | No violation |
+| Exhaustive | 15 complete searches, 127 million states. Five more ran out of their six minutes, after 78 million | No violation |
 | Seeded | 770,000 runs, with three writers | No violation |
-| Mutants | 35, each without one rule | All caught: 33 by a loss or a wrong answer, two by a needless halt |
-| A bidder finishes another's `Term` or `Gap` | 8 complete searches, 4 million states, and 285,000 runs | No violation. A mutant that went straight to the mirrors was not caught in the one search that tried it |
-| Carried uploads | 4 million states, and 50,000 runs | No violation |
+| Mutants | 43, each without one rule | All caught: 39 by a loss or a wrong answer, four by a halt |
+| A bidder finishes another's `Term` or `Gap` | 8 complete searches, 58 million states, and 285,000 runs | No violation. A mutant that went straight to the mirrors was not caught in the one search that tried it |
+| Carried uploads | 9 million states, 31 million of an unfinished search, and 50,000 runs | No violation |
 
 Two mutants shaped the rules. If mirrors are written beside the boundary's read, resumed mirrors take an entry from a freed slot. If `Found` takes
 an unattested entry, an id can get a loser's outcome.
 
-Beyond the fault model, of 30,000 hostile runs with three mirrors, so many lost an entry or answered wrongly: 13,929 if both groups forget freely;
-5,132 if the archive and one mirror forget; 822 if a write pauses while one group forgets and then the other; 2,551 if a write pauses across a
-restore and a group then forgets. The model leaves out time, elections, labels, the cache, `decide`, and most of rule 8.
+Beyond the fault model, of 30,000 hostile runs with three mirrors, so many lost an entry or answered wrongly: 8,331 if both groups forget freely;
+2,487 if the archive and one mirror forget; 65 if a mirror is resumed with its memory while [a write is paused](pauses.md); and none if a write stays
+paused across several refills, though an exhaustive search finds a way. The model leaves out time, elections, labels, the cache, `decide`, and most of rule 8.
 
 ## Where the code differs from the rules, or goes beyond them
 
