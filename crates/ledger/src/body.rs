@@ -1,5 +1,7 @@
 //! A batch's body as it is stored: chunks, and a seal that lists them and holds the seed.
 
+use std::sync::Arc;
+
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
@@ -14,6 +16,9 @@ use crate::sources::{Miss, Sources};
 pub const CHUNK_BYTES: usize = 1 << 20;
 /// How many chunks of one body are read from, or written to, one copy at once.
 pub const CHUNKS_AT_ONCE: usize = 8;
+
+/// The name and the hash of each of a body's objects.
+pub type Names = Arc<[(String, Digest)]>;
 
 #[derive(Serialize, Deserialize)]
 pub struct Seal {

@@ -10,12 +10,12 @@ use tokio::sync::oneshot;
 use tutti_records::{Change, Edit, Reply, Request, UploadId};
 
 use crate::append::Appender;
+use crate::body::Names;
 use crate::chain::Chain;
 use crate::error::{Error, Result};
 use crate::heartbeat::Role;
 use crate::node::Node;
 use crate::relay::Relay;
-use crate::upload::Names;
 use crate::waiting::Signal;
 use crate::window::Window;
 

@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tutti_records::{BodyRef, Digest, Edit, Seed, UploadId};
 use tutti_store::{Fault, Store};
 
-use crate::body::{CHUNK_BYTES, CHUNKS_AT_ONCE, Seal};
+use crate::body::{CHUNK_BYTES, CHUNKS_AT_ONCE, Names, Seal};
 use crate::chain::Chain;
 use crate::copies::{ARCHIVE, mirror_name};
 use crate::copying::Bounded;
@@ -38,8 +38,6 @@ const CARRY_TIME: Duration = Duration::from_secs(15);
 type Object = Shared<BoxFuture<'static, (String, Bytes, Digest)>>;
 /// A mirror's number, or `None` for the archive.
 type CopyId = Option<u8>;
-/// The name and the hash of each of a body's objects.
-pub type Names = Arc<[(String, Digest)]>;
 
 #[derive(Default)]
 struct Progress {
