@@ -32,4 +32,10 @@ A restore still merges nothing. Waiting batches and settings beyond a hole are g
 `crates/ledger/tests/simulation/recovery.rs` loses both groups, and plays an operator who gives too low an id or an old backup, repeats a restore, and brings disks and backups late. In each halt, coordinators restart, pause or are cut off,
 while the operator runs `mend`, `backup`, `init`, `mirrors` and `status`. Its referee reads the stored objects by itself.
 
-RESULTS
+**On the code from before these fixes, 173 of 300 seeds failed.** In 141 a restore passed over a mirror, in 18 the status succeeded in a halt, and in 11 later ids halted nothing. In 3 nobody led at the end, which was not looked into.
+
+**With the fixes, the 20,000 seeds from 1,000,000 all passed.** They had 33,632 restores, 10,956 refusals, 24,637 late disks and backups, 7,455 halts with 7,256 restarts in those, and 58,721 proofs that came back.
+That run came before two small changes: the narrower rule for a longer log, and stricter failures of `mend` and `init --new-archive`.
+Seven of an earlier 2,800 seeds had failed by a fault of the referee, which remembered the cancel of an id that a slip had let go to another batch.
+
+The referee asks for a proof only if that proof is attested, and if the first restore has skipped its id. A later id may have gone to another batch since.

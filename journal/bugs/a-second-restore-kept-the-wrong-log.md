@@ -8,6 +8,6 @@
 
 **Fix.** A restore after which nobody has led gives way to a longer log. Otherwise the plan names that log, with its `--at`. Two restores that know nothing of each other are two histories, and the operator chooses. An old backup is left out if a new one is given.
 
-**Cost.** A restore of a restored ledger traces one more chain.
+**Cost.** A restore of a restored ledger traces one more chain. If a disk from the restore by the fast clock returns, the ledger halts until the operator chooses a history, even if the archive is sound.
 
 **Test.** `a_second_restore_keeps_a_longer_log_unless_a_leader_has_served_the_first`, and `a_restore_by_a_fast_clock_does_not_pass_for_later_than_the_next`.
