@@ -6,7 +6,7 @@
 
 **Cause.** The undo log did not tell rebuilt batches from packed ones.
 
-**Fix.** `rebuild` notes its end. A rewind with no target stops there, and a state at that point takes any contract. The rewind also asks removed queues for their proofs. `--ends-at` leads forward again, for a state that was rebuilt before this note existed, or that was proven on another cluster.
+**Fix.** `rebuild` notes its end. A rewind with no target stops there, even if the queue has an older proof. A state at that point takes any contract, if it had none when it was rebuilt. An independent test found that the first fix lacked both conditions. The rewind also asks removed queues for their proofs. `--ends-at` leads forward again, for a state that was rebuilt before this note existed, or that was proven on another cluster.
 
 Refusing to undo more batches than the queue has failed was tried on paper, and rejected: several refused batches leave no trace in a queue, and the manual says to rewind then.
 

@@ -6,7 +6,7 @@
 
 **Cause.** No step looked at the new authorities' date.
 
-**Fix.** `switch` refuses authorities that have expired, and `begin` replaces them. Each command that locks the folder deletes such temporary files.
+**Fix.** `switch` refuses authorities that have expired, and `begin` replaces them. `begin` also refuses a date before 2026. Each command that locks the folder deletes such temporary files.
 
 **Cost.** None.
 

@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use tokio::sync::watch;
 use tutti_ledger::{Ledger, View};
+use tutti_records::LastIds;
 use tutti_store::remote::{Remote, Tls};
 use tutti_store::{Endpoint, Folder, Store};
 
@@ -55,7 +56,7 @@ pub(crate) fn open_ledger(options: &Options, tls: &Tls, partials: Arc<Partials>)
     let earlier_ids = tutti_import::marked_ids(data_dir, options.mark_file.as_deref())
         .context("cannot read an earlier version's mark; if its ledger has been imported, delete that file")?;
     let options = tutti_ledger::Options {
-        earlier_ids,
+        earlier_ids: earlier_ids.clone(),
         number,
         name: options.name(),
         address: options.advertised(),
@@ -67,17 +68,13 @@ pub(crate) fn open_ledger(options: &Options, tls: &Tls, partials: Arc<Partials>)
     };
     let disk = tutti_ledger::watch_chunks(Arc::new(Folder::new(data_dir)), move |chunk| partials.add(chunk));
     let ledger = Ledger::open(archive, disk, others, options);
-    tokio::spawn(fence_earlier_mark(ledger.confirmed(), data_dir.clone()));
+    tokio::spawn(fence_earlier_mark(ledger.confirmed(), earlier_ids, data_dir.clone()));
     Ok(ledger)
 }
 
 /// Keeps an earlier version from starting on this folder, once the ledger has given out an id that it would give out again.
-async fn fence_earlier_mark(mut views: watch::Receiver<Option<View>>, data_dir: PathBuf) {
-    let mut first = None;
-    let has_grown = |view: &Option<View>| {
-        let ids = view.as_ref().map(|view| view.state().last_ids());
-        ids.is_some_and(|ids| !first.get_or_insert_with(|| ids.clone()).covers(&ids))
-    };
+async fn fence_earlier_mark(mut views: watch::Receiver<Option<View>>, marked: LastIds, data_dir: PathBuf) {
+    let has_grown = |view: &Option<View>| view.as_ref().is_some_and(|view| !marked.covers(&view.state().last_ids()));
     if views.wait_for(has_grown).await.is_ok()
         && let Ok(Err(error)) = tokio::task::spawn_blocking(move || tutti_import::fence_mark(&data_dir)).await
     {

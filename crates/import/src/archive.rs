@@ -19,7 +19,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
-use tutti_ledger::predecessor::fence;
+use tutti_ledger::predecessor::is_fence;
 use tutti_records::{BatchId, Digest, LedgerId, Seed};
 use tutti_store::Store;
 
@@ -88,7 +88,7 @@ impl Shelf {
         let mut shelves = Vec::from_iter(tops.into_iter().map(shelf));
         for shelf in &mut shelves {
             let Some(last) = shelf.last_number("log/").map(|slot| format!("log/{slot:016x}")) else { continue };
-            shelf.is_fenced = shelf.get(&last).await? == Some(fence(&format!("{}/{last}", shelf.top)));
+            shelf.is_fenced = shelf.get(&last).await?.is_some_and(|it| is_fence(&format!("{}/{last}", shelf.top), &it));
             shelf.paths.retain(|path| !shelf.is_fenced || *path != last);
         }
         Ok(shelves)

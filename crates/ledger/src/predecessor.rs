@@ -19,10 +19,15 @@ const FENCE_FORMAT: u32 = 2;
 const CHECKSUM_BYTES: usize = 8;
 
 /// The fence for the slot of this name, in the form of the earlier program's objects.
-pub fn fence(slot: &str) -> Bytes {
+fn fence(slot: &str) -> Bytes {
     let path = slot.split_once('/').map_or(slot, |(_top, path)| path);
     let record = encode(&(path, FENCE_FORMAT));
     [&record[..], &digest(&record)[..CHECKSUM_BYTES]].concat().into()
+}
+
+/// Whether this object is the fence, even with a bad bit. Each of the earlier program's entries is far longer.
+pub fn is_fence(slot: &str, object: &[u8]) -> bool {
+    object.len() == fence(slot).len()
 }
 
 /// Who has taken the slot that the earlier program was to write next.
@@ -41,8 +46,11 @@ async fn taker(archive: &dyn Store, slot: &str) -> Result<Taker, Fault> {
     }
     match archive.get(slot).await {
         Ok(None) => Ok(Taker::Nobody),
-        Ok(Some(object)) if object == fence(slot) => Ok(Taker::ThisLedger),
-        Ok(Some(_)) | Err(Fault::Damaged) => Ok(Taker::TheEarlierProgram),
+        Ok(Some(object)) if is_fence(slot, &object) => Ok(Taker::ThisLedger),
+        Ok(Some(_)) => Ok(Taker::TheEarlierProgram),
+        Err(Fault::Damaged) => {
+            Err(Fault::Down(format!("{slot} cannot be read; delete it if no earlier version has run")))
+        }
         Err(fault) => Err(fault),
     }
 }

@@ -32,16 +32,34 @@ const GENESIS: &str = "genesis";
 const DRAFT: &str = "unsealed";
 /// The folder there for the records of a rebuild that has not passed its checks yet.
 const TRIAL: &str = "unchecked";
-/// The file there that has, twice, the checkpoint at which the last rebuild ended. A chain has settled the batches up to it.
-const SETTLED: &str = "settled";
 /// The extension of the note that a batch with the same end had another start.
 const CUT: &str = "cut";
+
+/// A file in the log's folder that has, twice, a checkpoint at which a rebuild ended.
+#[derive(Clone, Copy)]
+pub(crate) enum Note {
+    /// A chain has settled the batches up to it.
+    Settled,
+    /// The state had no domain yet.
+    Unbound,
+}
+
+impl Note {
+    fn name(self) -> &'static str {
+        match self {
+            Note::Settled => "settled",
+            Note::Unbound => "unbound",
+        }
+    }
+}
 
 /// Where a rewind goes.
 #[derive(Clone, Copy, Debug)]
 pub enum Target {
     /// To this checkpoint.
     Checkpoint(CheckpointWords),
+    /// To where a queue's last proof ended, unless a rebuild has applied later batches.
+    Proven(CheckpointWords),
     /// To before this many of the latest batches. Empty ones change nothing, and do not count.
     Back(usize),
     /// To the end of the batches that a rebuild has applied, or else to the genesis, unless the log has been pruned.
@@ -229,15 +247,19 @@ impl UndoLog {
         let _ = fs::remove_file(self.folder.join(GENESIS));
     }
 
-    /// Durably notes that the batches up to `end` are settled.
-    pub(crate) fn note_settled(&self, end: CheckpointWords) -> Result<(), FileError> {
+    /// Durably notes where a rebuild has ended.
+    pub(crate) fn note(&self, note: Note, end: CheckpointWords) -> Result<(), FileError> {
         create_folder(&self.folder)?;
-        replace(&self.folder.join(SETTLED), [end; 2].as_flattened().as_flattened())
+        replace(&self.folder.join(note.name()), [end; 2].as_flattened().as_flattened())
     }
 
-    /// The first of these checkpoints that a rebuild has passed.
-    pub(crate) fn last_settled(&self, among: &[CheckpointWords]) -> Result<Option<CheckpointWords>, FileError> {
-        let path = self.folder.join(SETTLED);
+    /// The first of these checkpoints that is the noted one, or leads to it.
+    pub(crate) fn last_noted(
+        &self,
+        note: Note,
+        among: &[CheckpointWords],
+    ) -> Result<Option<CheckpointWords>, FileError> {
+        let path = self.folder.join(note.name());
         let settled = match checkpoints_in(path.clone())? {
             Some([end, again]) if end == again => HashSet::<_>::from_iter(self.lineage(end)?),
             Some(_) => return Err(FileError::DamagedUndo(path)),
@@ -280,8 +302,12 @@ impl UndoLog {
         let batches = here.len() - 1;
         let target = match target {
             Target::Checkpoint(checkpoint) => checkpoint,
+            Target::Proven(proven) => match self.last_noted(Note::Settled, &here)? {
+                Some(settled) if self.leads(proven, settled)? => settled,
+                _ => proven,
+            },
             Target::Back(count) => *here.get(count).ok_or(FileError::TooFarBack { batches })?,
-            Target::Oldest => match self.last_settled(&here)? {
+            Target::Oldest => match self.last_noted(Note::Settled, &here)? {
                 Some(settled) => settled,
                 None if here[batches][1] == Word::default() => here[batches],
                 None => return Err(FileError::GenesisPruned),

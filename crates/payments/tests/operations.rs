@@ -342,6 +342,14 @@ fn a_rewind_with_no_target_undoes_no_batch_that_a_rebuild_has_applied() {
     assert_eq!(rewind_file(&rebuilt, Target::Oldest).unwrap(), ends[1]);
     pack(DOMAIN, &story[4]).unwrap();
 
+    assert_eq!(rewind_file(&rebuilt, Target::Proven(ends[0])).unwrap(), ends[1]);
+    let proven = end_of(&pack(DOMAIN, &story[4]).unwrap());
+    assert_eq!(rewind_file(&rebuilt, Target::Proven(proven)).unwrap(), proven);
+
+    // A state that was packed from keeps its domain through a rebuild.
+    rebuild_rollup(&folder.path("state"), &[], ends[1]).unwrap();
+    assert!(folder.pack_json("state", Some(9), "[]", "3").unwrap_err().contains("another contract"));
+
     // After a reorg, the batches before the undone one are still settled.
     rewind_file(&rebuilt, Target::Back(2)).unwrap();
     pack(DOMAIN, &story[2]).unwrap();

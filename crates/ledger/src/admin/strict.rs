@@ -1,6 +1,7 @@
 //! A copy whose failed reads a command does not take for damage. A disk that fails a read now may serve it later.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -52,6 +53,10 @@ impl Store for Strict {
 
     async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
         self.store.list(prefix).await
+    }
+
+    async fn list_within(&self, prefix: &str, silence_max: Duration) -> Result<Vec<String>, Fault> {
+        self.store.list_within(prefix, silence_max).await
     }
 
     async fn delete(&self, name: &str) -> Result<(), Fault> {

@@ -136,6 +136,7 @@ async fn only_one_of_an_imported_ledger_and_the_old_one_gives_out_the_next_id() 
         } else {
             assert_eq!(save(&term, "batch").await, Ok(Accepted::New(1)));
             assert_eq!(rig.archive.create("old/log/5", "an old entry".into()).await, Ok(false));
+            rig.archive.flip("old/log/5", 9);
             rig.start_all();
             assert_eq!(save(&rig.lead(0).await, "next").await, Ok(Accepted::New(2)));
         }

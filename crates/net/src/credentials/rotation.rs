@@ -27,16 +27,27 @@ use super::workers;
 
 /// How long an authority lasts, unless the operator says otherwise.
 pub const DAYS_DEFAULT: u16 = 5 * 365;
+/// This program is no older.
+const YEAR_MIN: i32 = 2026;
 
 /// Makes new authorities that last for `days`, and trusts them beside the old. It keeps nothing of a `begin` that was
 /// cut short, since the folder may have leaked since then. After one that ran to its end, it changes nothing.
 pub fn begin(dir: &Path, days: u16) -> Result<(), Error> {
+    check_clock(OffsetDateTime::now_utc())?;
     check_is_whole(dir)?;
     check_last_has_ended(dir)?;
     if !has_begun(dir)? {
         Authority::ALL.into_iter().try_for_each(|authority| discard_next(dir, authority))?;
     }
     trust_next(dir, days)
+}
+
+/// A machine that is kept offline may have lost its time, and would make authorities that have expired already.
+fn check_clock(now: OffsetDateTime) -> Result<(), Error> {
+    if now.year() < YEAR_MIN {
+        return Err(Error::Refused(format!("this machine's date is {}; set its clock first", now.date())));
+    }
+    Ok(())
 }
 
 fn check_last_has_ended(dir: &Path) -> Result<(), Error> {
@@ -240,6 +251,7 @@ mod tests {
         for authority in Authority::ALL {
             authority.generate(now - Duration::DAY).unwrap().save_as(&next_file(dir, authority)).unwrap();
         }
+        assert!(check_clock(now.replace_date(time::Date::from_ordinal_date(2021, 1).unwrap())).is_err());
         trust_next(dir, 1).unwrap();
         assert!(switch(dir).unwrap_err().to_string().contains("expired"));
         begin(dir, 1).and_then(|()| switch(dir)).and_then(|()| finish(dir)).unwrap();

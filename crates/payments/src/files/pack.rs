@@ -15,6 +15,7 @@ use crate::genesis::Purpose;
 use crate::operations::parse_batch;
 use crate::pipe::Arrivals;
 use crate::state::check_before_saving;
+use crate::undo::Note;
 use crate::{
     Blobs, FileError, Invalid, PackError, Packable, Packer, Packing, RollupRules, Sealed, State, StateFile, UndoLog,
     batch,
@@ -100,7 +101,8 @@ pub fn pack_rollup(
     let files = PackFiles { state: state_file.path(), genesis: None, payments: operations, out };
     let rollup = open_rollup(files.state)?;
     // Neither the empty tree nor a rebuilt one has anything of a domain in it.
-    let is_rebuilt = || UndoLog::of_rules::<RollupRules>(files.state).last_settled(&[rollup.checkpoint_words()]);
+    let is_rebuilt =
+        || UndoLog::of_rules::<RollupRules>(files.state).last_noted(Note::Unbound, &[rollup.checkpoint_words()]);
     let is_unbound = rollup.domain() == NO_DOMAIN || rollup.checkpoint() == State::empty(NO_DOMAIN).checkpoint();
     let domain = match (rollup.domain(), domain) {
         (NO_DOMAIN, None) => return Err(FileError::NoDomain(state.into())),

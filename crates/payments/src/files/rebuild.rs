@@ -14,10 +14,11 @@ use tutti_circuit::batch::{Word, from_word};
 use tutti_files::{exists, folder_of};
 
 use crate::disk::read;
-use crate::files::{AnyState, not_payments, open_rollup};
+use crate::files::{AnyState, NO_DOMAIN, not_payments, open_rollup};
 use crate::genesis::Purpose;
 use crate::json::{Element, Fields, Number};
 use crate::record::accounts_of;
+use crate::undo::Note;
 use crate::{
     Blobs, Bridge, CheckpointWords, FileError, Invalid, Kind, Operation, Overlay, Packable, State, StateFile, UndoLog,
     decode_records,
@@ -83,7 +84,10 @@ fn rebuild<R: Packable<Field = Fr>>(
         }
     })?;
     if ends_at.is_some() || !batches.is_empty() {
-        log.note_settled(rebuilt.checkpoint_words())?;
+        log.note(Note::Settled, rebuilt.checkpoint_words())?;
+    }
+    if R::HAS_BRIDGE && rebuilt.domain() == NO_DOMAIN {
+        log.note(Note::Unbound, rebuilt.checkpoint_words())?;
     }
     rebuilt.write(state)?;
     Ok(rebuilt.checkpoint_words())

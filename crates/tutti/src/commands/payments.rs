@@ -253,7 +253,7 @@ impl Rewind {
         let proof = client.last_proof().await?;
         ensure_nothing_lost_after(&client, proof.as_ref().map_or(0, |proof| proof.batch_id)).await?;
         match proof {
-            Some(proof) => Ok(Target::Checkpoint(end_of(&proof)?)),
+            Some(proof) => Ok(Target::Proven(end_of(&proof)?)),
             None => ensure_queue_is_for(state, &client).await.map(|()| Target::Oldest),
         }
     }

@@ -68,6 +68,8 @@ impl Site {
         match tutti_import::find(Places { archive, data_dirs, from, open: super::store_at }).await {
             Ok(Some(source)) => Ok(source.check_is_imported(self.archive()?).await?),
             Ok(None) | Err(tutti_import::Error::OnlyTraces(_) | tutti_import::Error::NothingOld(_)) => Ok(()),
+            // The earlier program halts at a fenced mark, and then changes nothing.
+            Err(tutti_import::Error::Place { flaw: tutti_import::Flaw::Halted(_), .. }) => Ok(()),
             Err(error) => Err(error.into()),
         }
     }

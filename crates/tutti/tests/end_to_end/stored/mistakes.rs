@@ -135,3 +135,39 @@ async fn up_waits_until_the_restore_that_it_has_asked_for_has_ended() {
     signal(up.0.id(), rustix::process::Signal::TERM);
     up.0.wait().unwrap();
 }
+
+/// Imports the earlier archive into another place, and saves a batch there through a coordinator with an empty folder.
+async fn save_after_an_import_from_elsewhere(dir: &Folder) {
+    for (from, to) in [("archive", "earlier"), ("data/coordinator-0", "data/down")] {
+        fs::rename(dir.path().join(from), dir.path().join(to)).unwrap();
+    }
+    succeeds(&mut tutti(dir.path(), "ledger init --archive archive --from earlier"));
+    succeeds(&mut tutti(dir.path(), "generate --keys keys/inkwell --queue inkwell --seed 99 --out new-batch"));
+    let (_coordinator, api) = start(dir, "");
+    let submit = format!("submit --queue inkwell new-batch --url http://{api} --token-file credentials/token");
+    succeeds(&mut tutti(dir.path(), &submit));
+}
+
+#[tokio::test]
+async fn a_coordinator_that_has_missed_the_first_new_id_fences_its_mark_too() {
+    let dir = unpack_cluster("7d0ced82-embedded-archived");
+    let mark = fs::read(dir.path().join(MARK)).unwrap();
+    save_after_an_import_from_elsewhere(&dir).await;
+    fs::remove_dir_all(dir.path().join("data/coordinator-0")).unwrap();
+    fs::rename(dir.path().join("data/down"), dir.path().join("data/coordinator-0")).unwrap();
+    let _coordinator = start(&dir, "");
+    eventually("the mark is fenced", async || fs::read(dir.path().join(MARK)).unwrap() != mark).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "known issue: the earlier program can write its next slot")]
+async fn an_earlier_archive_in_another_place_is_closed_by_the_first_new_id() {
+    let dir = unpack_cluster("7d0ced82-embedded-archived");
+    let slots = |archive: &str| {
+        let shelf = dir.path().join(archive).read_dir().unwrap().next().unwrap().unwrap().path();
+        shelf.join("log").read_dir().unwrap().count()
+    };
+    let before = slots("archive");
+    save_after_an_import_from_elsewhere(&dir).await;
+    assert!(slots("earlier") > before, "known issue: the earlier program can write its next slot");
+}
