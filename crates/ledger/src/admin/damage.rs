@@ -13,7 +13,7 @@ use super::reach::{attested, for_writing};
 use crate::copies::{ARCHIVE, Copies, mirror_name};
 use crate::copying::{Bounded, Check, Copying};
 use crate::error::{Error, Result};
-use crate::layout::{CHAIN, SET_ASIDE};
+use crate::layout::{CHAIN, Position, SET_ASIDE};
 use crate::log::Log;
 use crate::object::{self, Opened, Stored};
 use crate::quorum::MIRRORS_MAX;
@@ -34,9 +34,16 @@ pub async fn mend(copies: &Copies) -> Result<()> {
             copying.heading().await?;
             rewrite_set_aside(&*copying.target).await?;
             copying.last_pack(Check::Contents).await?;
-            let _bodies = copying.everything(Check::Names).await?;
+            let bodies = copying.everything(Check::Names).await?;
             copying.replace_rival_packs().await?;
-            copying.surviving_bodies().await?;
+            if bodies.is_err() {
+                require_bodies(&copying, &copies, &log).await?;
+            }
+            let mut damaged = survey.archive.iter().chain(survey.mirrors.values()).flat_map(|shown| &shown.damaged);
+            let is_sound_nowhere = |&&at: &&Position| survey.entries().iter().all(|entry| entry.position() < at);
+            if let Some(position) = damaged.find(is_sound_nowhere) {
+                return Err(Error::Refused(format!("the entry {position} is damaged in every copy that has it")));
+            }
             Ok(survey)
         };
         // A copy that was not heard may have what this one still lacks.
@@ -50,6 +57,18 @@ pub async fn mend(copies: &Copies) -> Result<()> {
     let unmended =
         |number| Error::Unavailable("it does not answer, and was not mended".into()).of(&mirror_name(number));
     result.and(silent.map(unmended).map_or(Ok(()), Err))
+}
+
+/// Fails at a body that cannot be copied, unless its batch has got its outcome meanwhile.
+async fn require_bodies(copying: &Copying<'_>, copies: &Copies, log: &Log) -> Result<()> {
+    for (queue, id, body) in Vec::from_iter(copying.chain.state().waiting()) {
+        if let Err(error) = copying.body(body, &BTreeSet::new()).await
+            && attested(copies, log).await?.1.state().body(queue, id) == Some(body)
+        {
+            return Err(Error::Refused(format!("the body of batch {id} of `{queue}` was not mended: {error}")));
+        }
+    }
+    Ok(())
 }
 
 /// No copy can mend what was set aside. Members would count such an object as lacking for ever, unless it is written again.
