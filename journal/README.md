@@ -103,9 +103,11 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 |---|---|---|
 | [After a restore only proofs, revocations and idempotency keys return](one-log/records.md) | joining settings and chains was where the bugs came from | the next batch after a lost id must ask to rewind |
 | [Every copy is a store with five calls](one-log/stores.md) | a folder, a bucket, a mirror and the members then pass one suite | a write may land twice, or late |
-| [An earlier ledger is imported, and never changed](one-log/import.md) | the import can then be killed and run again | one stop, and no way back |
+| [An earlier ledger is imported, and is changed only to shut the earlier program out](one-log/import.md) | the import can then be killed and run again | one stop, and no way back after the first new id |
+| [The evidence of a loss is kept in every copy, and each reader judges it anew](evidence.md) | a halt that lived in one process ended with that process | a restore needs every mirror, or `--lost` |
+| [An append looks at the archive again after the mirrors have answered](one-log/pauses.md) | a paused leader could confirm an entry that the copies had replaced | two more round trips for each save |
 | [A coordinator serves published outcomes from its mirror, and checks freshness for all else](one-log/coordinator.md) | an outcome never changes, so an outage of the archive need not hide it | any other read costs two round trips to the archive |
-| [A chained `POST` waits for the batch that it follows](overtaking-posts.md) | a paused standby made a valid batch fail | while a coordinator is silent, a batch that fits nowhere gets 503 |
+| [A chained `POST` is saved only where it fits](overtaking-posts.md) | every guard that guessed from times made a valid batch fail | a batch that fits nowhere is refused, and gets no id |
 | [A request pays only for the busy queues](many-queues.md) | a cluster has 1,000 queues | a set of keys that has left memory is built again for its next batch |
 | [Describing many queues takes one pass](status-of-many-queues.md) | a stranger's `/metrics` slowed every proof | a reading still passes over the workers for each SRS |
 | [The scheduler's work follows the batches in hand, and queues that share keys have lanes](many-rollups.md) | with 121 rollups on 1,000 machines, a lost zone cost a wait of 16 s | more keys on disk and in memory; measured only on a busy host |
@@ -123,6 +125,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [Every request is safe to repeat, so clients hedge](client.md) | a paused coordinator looks like a slow one | idempotency keys are kept for good |
 | [The client names each batch's id, and a rewind names the chain's end](named-ids.md) | order must depend on no timing, and only the ledger can check where a chain ends | a client must count its ids |
 | [One crate writes every file of a user's](files.md) | each command's own writer had the same bugs | about 50 ms more to read 40,000 payments exactly |
+| [Only "not found" means absent](absent-files.md) | one failed `stat` emptied a state | a command stops at a fault that it used to pass |
 | [Each worker has its own certificate, and all credentials can change](credentials.md) | a leak must not mean stopping everything | long-lived certificates |
 | [Each coordinator certifies joining workers with an authority in its memory](joining.md) | a spot machine needs a certificate, and no machine should hold the cluster's authority | a second handshake, and each coordinator decides alone which names are in use |
 | [A batch ends with its packer's checksum](batch-checksum.md) | a trailer did not pass proxies, and `curl` sent no digest | a batch that is packed again has other bytes |
@@ -133,6 +136,8 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [The chart's workers are a Deployment, and a pod of our own sets their number](chart.md) | a StatefulSet took a minute to replace each worker, and a count in a manifest has two owners | one more pod, and each new worker fetches its keys afresh |
 | [The settler stores nothing, and each step's nonce follows from the chain](settler.md) | a crash, a rival and a reorg are then one case | the operator's account may send nothing else |
 | [The wallet believes only the chain, and counts its own nonces](wallet.md) | a sequencer could otherwise have a payment signed twice | on a new computer, the user confirms the nonce once |
+| [The wallet reads one block by its hash, and judges a transaction by its hash](wallet-reads-the-chain.md) | nodes lag, prune and fail | it waits where it used to answer |
+| [The sequencer concludes only from a firm block](reading-the-chain.md) | a lagging node looks like a reorg | a deep reorg is noticed only once it is final |
 | [One command runs 1,000 real workers on one host](local-cluster.md) | tests should run what a fleet runs | measures that only a crowded host needs |
 
 | Evidence | Because | The price |

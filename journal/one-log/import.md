@@ -3,6 +3,8 @@
 **The import takes the one latest copy of an old ledger, and refuses if anything shows that this copy lacks a change. It joins no histories.
 It converts twice: once to write, and once to compare what the new ledger gives back. The label comes last.**
 
+The new ledger later [fences the old one](../bugs/upgrade-gave-ids-twice.md), just before its first id.
+
 ## The problem
 
 An old ledger has up to seven kinds of copy, in the formats of five builds: redb, etcd, the archive's log, its segments of pruned outcomes,
