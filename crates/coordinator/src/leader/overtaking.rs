@@ -4,95 +4,153 @@
 //! Times decide only how any other batch is refused. It is first held for a moment, since the batch before it is often close
 //! behind. It then gets 429 while the chain may yet come to its start, and 409 after that.
 //!
-//! The cluster knows no genesis, so a chain's first batch fits anywhere. It gives way only to an earlier upload.
+//! The cluster knows no genesis, so until a chain has a proof, or a batch that can be proven, every batch fits. It gives way only
+//! to an upload that may come before it. The child of a failed first batch is saved and fails, so that its own child fails too.
 
 use std::collections::HashMap;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
-use tutti_protocol::JobId;
-use tutti_records::{Digest, State, StateTransition, Tip};
+use tokio::time::sleep;
+use tutti_records::{Digest, QueueName, State, StateTransition, Tip};
 use tutti_scheduler::EARLIER_IDS_WAIT_MAX;
 
 use super::Leader;
 use crate::problem::Problem;
+use crate::upload::{Seal, Upload};
 
 /// It is ample for a standby to notice its leader and begin to pass an upload on.
 const HOLD_TIME: Duration = Duration::from_secs(2);
+/// For so long, a silent coordinator or a later upload may have the batch before. A body that has not been sent for so long is
+/// forgotten.
+const DOUBT_TIME: Duration = Duration::from_secs(30);
+/// Ten heartbeats.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
 const POLL_PERIOD: Duration = Duration::from_millis(20);
 const MISFITS_MAX: usize = 4096;
 
 /// A sealed batch that names no id.
 pub(super) struct Unnamed<'a> {
-    pub queue: &'a str,
-    pub job: JobId,
+    pub upload: &'a Upload,
+    pub seal: &'a Seal,
     pub chain: Digest,
     pub link: StateTransition,
-    pub digest: Digest,
 }
 
-/// When each body that is being refused was first found not to fit. A repeat counts from then.
+/// The bodies that are being held or refused, by their queues and digests.
 #[derive(Default)]
-pub(super) struct Misfits(Mutex<HashMap<Digest, Instant>>);
+pub(super) struct Misfits(Mutex<HashMap<(QueueName, Digest), Misfit>>);
+
+struct Misfit {
+    /// Its first seal. A repeat counts from then.
+    first_seen: Instant,
+    last_seen: Instant,
+    link: StateTransition,
+    /// That of its last upload.
+    name_of_copies: String,
+}
 
 impl Leader {
     /// Succeeds once the batch may take the next id.
     pub(super) async fn wait_for_predecessor(&self, batch: Unnamed<'_>) -> Result<(), Problem> {
-        let name = tutti_records::checksum(&(batch.queue, batch.digest));
         let verdict = loop {
             // In this order, an upload that is saved between the two looks shows in at least one.
-            let (has_other_upload, has_earlier_upload) = self.whole_uploads_beside(batch.job);
+            let (own_began, others) = self.whole_uploads_beside(batch.upload);
             let view = self.term.view();
             let tip = batch.expected_tip(view.state());
-            let may_be_first = !batch.link.rewinds && !matches!(tip, Tip::Proof { .. });
-            if tip.admits(batch.link) && !(may_be_first && has_earlier_upload) {
+            let may_be_first = !batch.link.rewinds && matches!(tip, Tip::Free | Tip::Failure { .. });
+            let earlier = others.iter().filter(|(_, began)| *began < own_began).map(|(name, _)| &**name);
+            let fits =
+                if may_be_first { !self.misfits.may_come_before(&batch, earlier) } else { tip.admits(batch.link) };
+            if fits {
                 break Ok(());
             }
-            let waiting = Vec::from_iter(view.state().batches(batch.queue).map(|(_, waiting)| waiting.digest));
-            let age = self.misfits.first_seen(name).elapsed();
+            let first_seen = self.misfits.note(&batch);
+            let age = first_seen.elapsed();
             // A copy of a saved batch gets that batch's id in place of this refusal, so it must not wait.
-            if age < HOLD_TIME && !waiting.contains(&batch.digest) {
+            let mut waiting = view.state().batches(&batch.upload.queue).map(|(_, waiting)| waiting);
+            if age < HOLD_TIME && !waiting.any(|it| it.digest == batch.seal.digest) {
                 sleep(POLL_PERIOD).await;
-            } else if age < EARLIER_IDS_WAIT_MAX || has_other_upload || !waiting.is_empty() {
+                continue;
+            }
+            let mut waiting = view.state().batches(&batch.upload.queue).filter_map(|(_, waiting)| waiting.link);
+            let may_come = may_be_first
+                || age < EARLIER_IDS_WAIT_MAX
+                || waiting.any(|link| link.start == batch.link.start)
+                || others.iter().any(|&(_, began)| began < first_seen + DOUBT_TIME)
+                || (age < DOUBT_TIME && self.is_a_coordinator_silent(view.state()));
+            if may_come {
                 let detail = format!("{}. The batch before it may be on its way, so send it again", misfit(tip));
                 return Err(Problem::transient(StatusCode::TOO_MANY_REQUESTS, detail));
-            } else {
-                let advice = "Send the batch before it first, or pack it again, or submit it with rewind if the chain has gone back";
-                break Err(Problem::conflict(format!("{}. {advice}", misfit(tip))));
             }
+            let advice =
+                "Send the batch before it first, or pack it again, or submit it with rewind if the chain has gone back";
+            break Err(Problem::conflict(format!("{}. {advice}", misfit(tip))));
         };
-        self.misfits.0.lock().remove(&name);
+        self.misfits.0.lock().remove(&batch.name());
         verdict
     }
 
-    /// Whether the queue has another unsaved upload, and one that began earlier. An upload of no stated length may be filling for
-    /// minutes, so it does not count.
-    fn whole_uploads_beside(&self, job: JobId) -> (bool, bool) {
-        let state = self.lock();
-        let others = state.scheduler.other_uploads(job);
-        let whole = Vec::from_iter(others.filter(|(other, _)| state.jobs.get(other).is_some_and(|it| it.has_length)));
-        (!whole.is_empty(), whole.iter().any(|&(_, is_earlier)| is_earlier))
+    /// When this upload's first copy began, and the queue's other unsaved uploads, each by the name of its copies and with that
+    /// time. An upload of no stated length may be filling for minutes, so it does not count.
+    fn whole_uploads_beside(&self, upload: &Upload) -> (Instant, Vec<(String, Instant)>) {
+        let (state, own_name) = (self.lock(), upload.terms.name_of_copies());
+        let (mut own_began, mut others) = (upload.began, Vec::new());
+        for (job, name, began) in state.scheduler.unsaved_uploads(&upload.queue) {
+            if name == own_name {
+                own_began = own_began.min(self.clock.moment_of(began));
+            } else if state.jobs.get(&job).is_some_and(|it| it.has_length) {
+                others.push((name.to_owned(), self.clock.moment_of(began)));
+            }
+        }
+        (own_began, others)
+    }
+
+    fn is_a_coordinator_silent(&self, state: &State) -> bool {
+        let others = self.context.ledger.health().others;
+        others.values().filter(|other| other.silence < SILENCE_MAX).count() + 1 < state.mirrors().into()
     }
 }
 
 impl Misfits {
-    fn first_seen(&self, name: Digest) -> Instant {
-        let mut misfits = self.0.lock();
+    /// When the batch was first seen.
+    fn note(&self, batch: &Unnamed) -> Instant {
+        let (mut misfits, name) = (self.0.lock(), batch.name());
         if misfits.len() >= MISFITS_MAX && !misfits.contains_key(&name) {
             misfits.clear();
         }
-        *misfits.entry(name).or_insert_with(Instant::now)
+        let earlier = misfits.get(&name).filter(|it| batch.upload.began < it.last_seen + DOUBT_TIME);
+        let first_seen = earlier.map_or(batch.seal.at, |it| it.first_seen);
+        let name_of_copies = batch.upload.terms.name_of_copies();
+        misfits.insert(name, Misfit { first_seen, last_seen: Instant::now(), link: batch.link, name_of_copies });
+        first_seen
+    }
+
+    /// Whether a batch that is being held ends where this one starts, or one of these uploads has yet to show where it ends.
+    fn may_come_before<'a>(&self, batch: &Unnamed, mut uploads: impl Iterator<Item = &'a str>) -> bool {
+        let misfits = self.0.lock();
+        let is_held = |((queue, _), it): &(&(QueueName, Digest), &Misfit)| {
+            *queue == batch.upload.queue && it.last_seen.elapsed() < DOUBT_TIME
+        };
+        let held = Vec::from_iter(misfits.iter().filter(is_held).map(|(_, it)| it));
+        held.iter().any(|it| it.link.end == batch.link.start && it.link.start != it.link.end)
+            || uploads.any(|name| held.iter().all(|it| it.name_of_copies != name))
     }
 }
 
 impl Unnamed<'_> {
+    fn name(&self) -> (QueueName, Digest) {
+        (self.upload.queue.clone(), self.seal.digest)
+    }
+
     /// The end of the chain, once every waiting batch that can be proven has been.
     fn expected_tip(&self, state: &State) -> Tip {
-        let tip = state.standing(self.queue).and_then(|it| it.tips.get(&self.chain)).copied().unwrap_or_default();
-        let is_of_chain = |key_set| state.queue(self.queue).is_some_and(|it| it.sets[key_set].chain == self.chain);
-        let waiting = state.batches(self.queue).filter(|(_, batch)| is_of_chain(batch.key_set));
+        let tip =
+            state.standing(&self.upload.queue).and_then(|it| it.tips.get(&self.chain)).copied().unwrap_or_default();
+        let is_of_chain =
+            |key_set| state.queue(&self.upload.queue).is_some_and(|it| it.sets[key_set].chain == self.chain);
+        let waiting = state.batches(&self.upload.queue).filter(|(_, batch)| is_of_chain(batch.key_set));
         waiting.fold(tip, |tip, (id, batch)| {
             tip.after(id, batch.link, !batch.is_cancelled() && batch.link.is_none_or(|link| tip.admits(link)))
         })
@@ -102,8 +160,7 @@ impl Unnamed<'_> {
 fn misfit(tip: Tip) -> String {
     let why = match tip {
         Tip::Proof { id, .. } => format!("it does not start where batch {id} ends, which is the end of the chain"),
-        Tip::Failure { id, .. } => format!("it may not be the chain's first batch, since batch {id} has no proof"),
-        Tip::Free => "it may not be the chain's first batch, since an earlier upload is open".into(),
+        Tip::Free | Tip::Failure { .. } => "it may not be the chain's first batch, beside an earlier upload".into(),
         Tip::Unknown { last_lost } => format!("a restore lost batch {last_lost}, so the chain's end is not known"),
     };
     format!("batch not saved: {why}")

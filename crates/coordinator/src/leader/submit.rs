@@ -261,12 +261,11 @@ impl Attempt<'_> {
 
     /// Waits for the uploads that ended here before this one, and for the batch that it follows in its chain.
     async fn wait_for_turn(&self, link: Option<StateTransition>, seal: &Seal) -> Result<(), NotSaved> {
-        let Attempt { leader, upload, job, sets, key_set, .. } = *self;
+        let Attempt { leader, upload, sets, key_set, .. } = *self;
         let turn = async {
             upload.wait_for_earlier().await;
             let Some(link) = link.filter(|_| upload.terms.id.is_none()) else { return Ok(()) };
-            let (queue, chain) = (&*upload.queue, sets[key_set].chain);
-            leader.wait_for_predecessor(Unnamed { queue, job, chain, link, digest: seal.digest }).await
+            leader.wait_for_predecessor(Unnamed { upload, seal, chain: sets[key_set].chain, link }).await
         };
         // Clients that give up send again. If what they leave kept its place, the line would outgrow any client's patience.
         // One that need not wait is saved all the same.

@@ -136,14 +136,10 @@ impl Queue {
         (batch.first_choice == self.current_set()).then_some(batch.set)
     }
 
-    /// The uploads that are no copies of this one and have yet to be saved or refused, and whether each began before it.
-    pub fn other_uploads(&self, job: JobId) -> impl Iterator<Item = (JobId, bool)> {
+    /// As [`crate::Scheduler::unsaved_uploads`].
+    pub fn unsaved_uploads(&self) -> impl Iterator<Item = (JobId, &str, Duration)> {
         let unsaved = self.batches.iter().filter(|batch| batch.saved.is_none());
-        let own = unsaved.clone().find(|batch| batch.job == job);
-        unsaved.filter_map(move |other| {
-            let own = own.filter(|own| other.idempotency_key != own.idempotency_key)?;
-            Some((other.job, other.first_opened_at < own.first_opened_at))
-        })
+        unsaved.map(|batch| (batch.job, &*batch.idempotency_key, batch.first_opened_at))
     }
 
     /// The keys of a batch that is not saved, if workers have begun on it.

@@ -62,9 +62,9 @@ impl Wait {
 }
 
 impl Scheduler {
-    /// The other uploads to the same queue that have yet to be saved or refused, and whether each began before this one.
-    pub fn other_uploads(&self, job: JobId) -> impl Iterator<Item = (JobId, bool)> {
-        self.queues.of(job).into_iter().flat_map(move |queue| queue.other_uploads(job))
+    /// A queue's uploads that have yet to be saved or refused, each with its idempotency key, and when its first copy began.
+    pub fn unsaved_uploads(&self, queue: &str) -> impl Iterator<Item = (JobId, &str, std::time::Duration)> {
+        self.queues.named(queue).into_iter().flat_map(|queue| queue.unsaved_uploads())
     }
 
     pub(super) fn on_sealed(&mut self, job: JobId, named_id: Option<BatchId>, inputs: Vec<Bytes>) {

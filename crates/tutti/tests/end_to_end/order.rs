@@ -235,6 +235,76 @@ async fn a_chains_first_batch_is_not_overtaken_while_it_arrives() {
     cluster.proof(2).await;
 }
 
+async fn start_with_no_proof() -> Cluster {
+    Cluster::start(&format!("--circuit payments --slices 2 --rows-log2 15 --workers 1 {ALWAYS_ADMIT}")).await
+}
+
+/// An upload of stated length, none of which has been sent.
+async fn open_whole(cluster: &Cluster, coordinator: &str, batch: &[u8], key: &str) -> Upload {
+    let headers = format!("authorization: Bearer {}\r\ncontent-length: {}", cluster.token(), batch.len());
+    Upload::with_headers(cluster, coordinator, &format!("{headers}\r\nidempotency-key: {key}")).await
+}
+
+#[tokio::test]
+async fn no_descendant_of_a_failed_first_batch_is_proven() {
+    let cluster = start_with_no_proof().await;
+    let batches = [1, 2, 3].map(|seed| cluster.generate(seed));
+    cluster.hold([batches[0].clone()]).await;
+    cluster.client.cancel(1).await.unwrap();
+    cluster.failure(1).await;
+    cluster.signal_workers(Signal::CONT);
+    for (id, batch) in (2..).zip(&batches[1..]) {
+        assert_eq!(final_answer(&cluster, "coordinator-0", batch).await.id(), id);
+        cluster.failure(id).await;
+    }
+    cluster.proof(final_answer(&cluster, "coordinator-0", &batches[0]).await.id()).await;
+}
+
+#[tokio::test]
+async fn a_chains_first_batch_goes_before_its_child_though_that_began_earlier() {
+    let cluster = start_with_no_proof().await;
+    let batches = [1, 2].map(|seed| cluster.generate(seed));
+    let mut child = open_whole(&cluster, "coordinator-0", &batches[1], "child").await;
+    uploads_are_open(&cluster, 1).await;
+    let first = cluster.client.submit(batches[0].clone(), "first");
+    let (first, ()) = tokio::join!(first, async {
+        send(&cluster, "coordinator-0", &batches[0]).await.answer().await.assert_is(429, "an earlier upload");
+        child.write(&batches[1]).await;
+    });
+    assert_eq!(first.unwrap().batch_id, 1);
+    assert_eq!(cluster.client.submit(batches[1].clone(), "child").await.unwrap().batch_id, 2);
+    cluster.proof(2).await;
+}
+
+/// Each copy takes the place of the one before it, as a client's hedges do.
+#[tokio::test]
+async fn no_copy_of_a_post_is_refused_for_good_while_the_batch_before_it_is_arriving() {
+    let (cluster, batches) = start_chain().await;
+    let (leader, _) = roles(&cluster).await;
+    let mut earlier = open_whole(&cluster, &leader, &batches[0], "earlier").await;
+    uploads_are_open(&cluster, 1).await;
+    let began = Instant::now();
+    // A lone misfit would get its 409 after 5 s.
+    while began.elapsed() < Duration::from_secs(8) {
+        let mut replaced = open_whole(&cluster, &leader, &batches[1], "later").await;
+        let mut last = open_whole(&cluster, &leader, &batches[1], "later").await;
+        for copy in [&mut last, &mut replaced] {
+            copy.write(&batches[1]).await;
+            assert_ne!(copy.answer_if_any(PATIENCE).await.map(|answer| answer.status), Some(409));
+        }
+    }
+    earlier.write(&batches[0]).await;
+    earlier.until_answered().await;
+}
+
+#[tokio::test]
+async fn a_stale_post_is_refused_for_good_though_a_batch_waits() {
+    let (cluster, batches) = start_chain().await;
+    cluster.hold([batches[0].clone()]).await;
+    let (leader, _) = roles(&cluster).await;
+    final_answer(&cluster, &leader, &cluster.generate(3)).await.assert_is(409, "where batch 2 ends");
+}
+
 async fn pause(cluster: &Cluster, node: &str) {
     signal(cluster.pid(node), Signal::STOP);
     let is_paused = || procfs::process::Process::new(cluster.pid(node) as i32).unwrap().stat().unwrap().state == 'T';
