@@ -42,8 +42,12 @@ def mend(ways: list[Bucket]) -> None:
 
 @fixed
 def a_standby_gives_the_status_though_the_leaders_archive_is_slow(control):
-    """A batch is being saved. Each of the leader's calls takes 1.5 s. The control has no delay."""
-    cluster, ways = start_with_a_way_each()
+    """A batch is being saved. Each of the leader's calls takes 1.5 s. The control has no delay.
+
+    A standby that its machine has stalled is rightly not ready for a moment. It still gives the status, with a problem in the
+    words of the refusal. The slow archive must not cause that either, and would do so in more rounds than one.
+    """
+    (cluster, ways), unready_rounds = start_with_a_way_each(), []
     cluster.save(body := cluster.generate(), k=1)
 
     def refusal():
@@ -56,8 +60,11 @@ def a_standby_gives_the_status_though_the_leaders_archive_is_slow(control):
                 reads.append(pool.submit(cluster.call, "GET", "/v1/status", k=(leader + 1) % 3))
                 time.sleep(0.5)
         mend(ways)
-        refusals = [str(read.result()) for read in reads if "no leader answers" in str(read.result())]
-        return cluster.status()["epoch"] == before["epoch"] and refusals[:1]
+        if cluster.status()["epoch"] != before["epoch"]:
+            return []
+        answers = [read.result() for read in reads if "no leader answers" in str(read.result())]
+        unready_rounds.extend([answer.body["problems"] for answer in answers if answer.code == 200][:1])
+        return [str(answer) for answer in answers if answer.code != 200][:1] or unready_rounds[1:]
 
     refused = until(refusal, 30)
     return not refused, f"in one leader's term, the standby's status met these refusals: {refused}"
