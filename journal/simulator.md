@@ -311,6 +311,18 @@ three numbers that save work and of the probe's timeout were made while busy wor
   Hedging hides one paused worker: in two dozen variants of the first test the probe gained at most 4%. The probe counts where hedging cannot help, as when no other worker has the key (1.9 times), or half the fleet pauses (1.0 to 10 times).
   `crowded_load` counts only where the load is close to the fleet's limit. With steady machines it gains 9% at 6 ms for combining a round, 18% at 0.1 s and 39% at 0.4 s, and it costs the first batch 7%.
   The tests now have those cases, with bounds of 1.5 and 1.2. A seed moves either figure by about 1%.
+- **Their margins,** and two more tests', over twelve separate sets of seeds. Every seed's figure is the same on one, three and eight threads, so only a change of the code can fail them.
+
+  | Test | Seeds | Bound | Gain, from the worst set to the best |
+  |---|---|---|---|
+  | `crowded_load` | 4 | 1.2 | 1.37 to 1.40 |
+  | `probe_overdue_factor` | 20 | 1.5 | 1.92 to 1.93 |
+  | `usual_pace_tasks`, the workers wanted | 20 | 1.12 | 1.36 to 1.40 |
+  | `usual_pace_tasks`, the homes | 8 | 1.1 | 1.17 to 1.27 |
+  | `wide_slices_per_core`, as a mean | 8 | 1.05 | 0.93 to 1.25 |
+
+  The last was unsound. The field gains in 78 seeds of 96, but about one seed in ten takes half as long again, with it or without. Resampled, a mean of 8 seeds misses the bound 18% of the time, and one of 32 still 4%.
+  The test now takes the median of 24, with the same case and bound. That gains 1.15 (1.13 over all 96), and misses under 0.1% of the time. It says nothing of the slow seeds, whose cause is not known.
 - **`tick_gap_tasks`.** One tick in each task time gives the same wait as four, to within 3%, in 14 scenarios. So we tried one.
   It made one burst of 200 batches slower than proving them one by one, and failed a second test too, so it was not kept. What
   clearly matters is that the gap shrinks with the tasks.

@@ -1,6 +1,6 @@
 //! Each field of `Tuning` earns its place: in some scenario, a figure is clearly worse with the field switched off.
 //!
-//! A figure is a mean over several seeds, and less is better. `--nocapture` prints them, for journal/simulator.md.
+//! A figure is an average over several seeds, and less is better. `--nocapture` prints them, for journal/simulator.md.
 
 mod common;
 
@@ -28,14 +28,26 @@ fn check(scenario: Scenario, switch_off: fn(&mut Tuning), figure: fn(&Record) ->
 
 #[track_caller]
 fn check_over(seeds: u64, scenario: Scenario, switch_off: fn(&mut Tuning), figure: fn(&Record) -> f64, factor: f64) {
-    let mean = |scenario: &Scenario| {
+    let mean = |figures: Vec<f64>| figures.iter().sum::<f64>() / figures.len() as f64;
+    check_average(mean, seeds, scenario, switch_off, figure, factor);
+}
+
+#[track_caller]
+fn check_average(
+    average: fn(Vec<f64>) -> f64,
+    seeds: u64,
+    scenario: Scenario,
+    switch_off: fn(&mut Tuning),
+    figure: fn(&Record) -> f64,
+    factor: f64,
+) {
+    let measure = |scenario: &Scenario| {
         let of_seed = |seed| figure(&run(&Scenario { seed, ..scenario.clone() }).unwrap());
-        let figures: Vec<f64> = (0..seeds).into_par_iter().map(of_seed).collect();
-        figures.iter().sum::<f64>() / seeds as f64
+        average((0..seeds).into_par_iter().map(of_seed).collect())
     };
     let mut without = scenario.clone();
     switch_off(&mut without.config.tuning);
-    let (with, without) = (mean(&scenario), mean(&without));
+    let (with, without) = (measure(&scenario), measure(&without));
     println!("{}: {with:.3} with, {without:.3} without", std::thread::current().name().unwrap_or_default());
     assert!(without > with * factor, "{with} with it, and {without} without");
 }
@@ -262,7 +274,9 @@ fn crowded_load() {
 fn wide_slices_per_core() {
     let load = Slots { rollups: 4, load: 8.0 / 39.0, slowness: 1.06, before_peak: 0, ..Slots::new(Circuit::Rollup, 8) };
     let last_rounds = |record: &Record| (1..5).map(|batch| record.batches[batch].stats.proving.rounds_ms[4]).sum();
-    check_over(8, load.scenario(0, Faults::None), |it| it.wide_slices_per_core = HUGE, last_rounds, 1.05);
+    // With it or without, one seed in ten takes half as long again, and would decide a mean: journal/simulator.md.
+    let median = |figures| quantile(figures, 0.5);
+    check_average(median, 24, load.scenario(0, Faults::None), |it| it.wide_slices_per_core = HUGE, last_rounds, 1.05);
 }
 
 #[test]
