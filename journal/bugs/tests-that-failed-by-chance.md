@@ -108,3 +108,14 @@ A test killed a lone coordinator once its log said "recorded the load", and the 
 
 The harness slows a disk with strace. On SIGTERM, strace detaches from one thread after another, and waits for each to stop. One thread was starting an executor, and waited in `vfork` for a child that strace held stopped.
 So one run in eight of that step hung. The harness now kills strace.
+
+## A worker's priorities
+
+`a_crowd_shares_its_keys_files_and_proves_at_a_lower_priority_than_it_answers` looked once at a worker's threads. A pool's thread lowers its priority only once it runs, and a thread of the blocking pool has the priority of the thread that started it.
+The test now waits until they have settled. A blocking thread ends after 10 idle seconds, and a worker that dials addresses has no standing work for one.
+
+A second reader found that the test, before and after, compared the other threads with the worker's first one. So it would have passed had the whole worker taken the lowest priority. It now compares them with the launcher.
+
+## A gain that eight seeds could not show
+
+`wide_slices_per_core` gives the same figures in every run, but one change of timing in six would have failed it. [It now takes a median](../simulator.md#the-numbers-that-earn-least).

@@ -23,11 +23,12 @@ async fn a_crowd_shares_its_keys_files_and_proves_at_a_lower_priority_than_it_an
     let worker = Process::new(cluster.pid("worker-0") as i32).unwrap();
     // A thread of the blocking pool may end while they are listed. The reader of an executor's errors inherits its
     // priority from whichever thread starts it, and so does the brief thread of each layout.
-    // A pool's thread sets its priority only once it runs.
+    // A pool's thread sets its priority only once it runs. The others must keep the one that the worker was started with.
+    let inherited = Process::new(cluster.launcher.0.id() as i32).unwrap().stat().unwrap().nice;
     eventually("each thread has the priority of its kind", async || {
         let threads = worker.tasks().unwrap().filter_map(|thread| thread.ok()?.stat().ok());
         let threads = Vec::from_iter(threads.filter(|it| !matches!(&*it.comm, "stderr" | "layout")));
-        let nice_of = |name: &str| if matches!(name, "prove" | "keys") { 19 } else { worker.stat().unwrap().nice };
+        let nice_of = |name: &str| if matches!(name, "prove" | "keys") { 19 } else { inherited };
         threads.iter().any(|it| it.comm == "prove") && threads.iter().all(|it| it.nice == nice_of(&it.comm))
     })
     .await;
