@@ -103,8 +103,8 @@ These got weaker, and their rows did not say how:
 
 | Test | How |
 |---|---|
-| `a_returning_mirror_keeps_the_last_copy_of_old_outcomes` | It has three batches, and so makes no pack |
-| `saved_batches_outlast_a_disk_that_another_program_fills_and_the_status_says_what_frees_them` | It looks for "full", and no longer for the advice |
+| `a_returning_mirror_keeps_the_last_copy_of_old_outcomes` | It has three batches, and so makes no pack. Mended: the mirror now has the outcome only in a pack |
+| `saved_batches_outlast_a_disk_that_another_program_fills_and_the_status_says_what_frees_them` | It looks for "full", and no longer for the advice. It now looks for "disk is full". The advice comes only until a write fails: the status is then a 503 without it |
 | `with_the_ledgers_disk_full_the_status_does_not_say_that_batches_are_admitted` | It fills only into the reserve, and lets `admitting` be stale for a while |
 
 ## The second check
@@ -161,5 +161,5 @@ A file in the place of a copy's folder stops the ledger with 503, and is not men
 | Streaming's cost is judged over eight seeds, and not two | Yes. The bounds are the same, on a better estimate. The two seeds alone had failed, so a rise of 1% in CPU time is not ruled out |
 | The repeat of a lost batch gets a new id | Yes. Exactly two stored exchanges are left out, and each has an assertion of its own |
 | `archive-damaged` spares one member's snapshot and its journal's head | A little less: no trial now damages those on every member. That needs `init --new-archive`, as the docs say, and `archive-empty` has that cure |
-| The liar in `bytes_sent` is `stuck`, and not `stale` | Yes for tracing a wrong sum. The stale liar's case is an expected failure now. The harness and `hiding` still draw stale liars, and so can meet that bug by chance |
+| The liar in `bytes_sent` is `stuck`, and not `stale` | Yes for tracing a wrong sum. The stale liar's bug has since been [fixed](../bugs/errors-that-cancelled-convicted-a-sound-worker.md), so the harness and `hiding` may draw such liars. Neither counts a worker's bytes while one lies |
 | A cancelled batch waits again after a restore, and its `stats` may differ | Yes, but for just that. The trial now forces the case, and the checker's own tests refuse each wider excuse. If no client had read the first failure, the check of fencing still raised a false alarm, in one trial of four |

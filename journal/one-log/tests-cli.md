@@ -34,7 +34,7 @@ Files are in `crates/tutti/tests/end_to_end`, unless a path says otherwise. A te
 | `old_ledger::after_an_outage_of_the_ledger_no_id_is_given_out_at_once` | The wait of 2 s is gone: a takeover reads most mirrors |
 | `old_ledger::coordinators_that_miss_a_restore_are_served_beside_one_that_knows_of_it`, `workers_go_over_to_a_ledger_that_was_restored_with_no_backup_…`, `workers_go_over_to_a_restored_ledger_while_one_coordinator_is_paused_and_another_is_down` | `restores::workers_go_over_to_a_restored_ledger_while_a_coordinator_is_paused_and_that_one_follows`, `running_workers_serve_a_ledger_whose_ids_carry_on_with_no_backup`. One coordinator of three is no longer enough |
 | `old_ledger::coordinators_that_miss_a_restore_wait_again_for_an_outcome_that_it_took_back` | Gone: a restore reads the mirrors, so it takes back no outcome that one of them has |
-| `old_ledger::the_status_names_a_mark_that_could_not_be_saved`, `…_a_standbys_mark_that_fails_and_one_that_hangs` | `marks::the_status_names_each_mark_that_could_not_be_saved`. **Weaker:** no mark hangs, since a partial file's name can no longer be foreseen |
+| `old_ledger::the_status_names_a_mark_that_could_not_be_saved`, `…_a_standbys_mark_that_fails_and_one_that_hangs` | `marks::the_status_names_each_mark_that_could_not_be_saved`. **Weaker:** no mark hangs, since a partial file's name can no longer be foreseen. The ledger's `a_mark_that_hangs_is_named_and_holds_up_no_batch` now has that case |
 | `pruning::old_outcomes_go_under_load_while_leaders_die` | Pruning is gone. `long_log::packed_outcomes_and_keys_outlast_dying_leaders_and_every_mirror` |
 | `pruning::`, the other five | Pruning, `--keep-outcomes` and etcd's memory are gone |
 | `separate_ledgers::workers_serve_one_ledger_whichever_they_reach_first`, `a_new_worker_serves_a_replicated_ledger_only_if_most_of_its_coordinators_keep_it` | `separate_ledgers::workers_serve_the_ledger_of_most_coordinators_whichever_they_reach_first`. The status no longer says which other ledger a worker serves |

@@ -25,6 +25,7 @@ TINY = "--insecure-test-keys --curve bn254 --circuit random-plain --slices 2 --r
 PAYMENTS = "--insecure-test-keys --curve bn254 --accounts-max 1000 --rows-log2 15"
 NO_WORKERS = "--workers-needed 0"
 PATIENCE = 300  # The seconds that any step of setting up may take.
+PACKED_AFTER_ENTRIES = 512
 
 CASES, FIXED, NEED_ROOT = {}, set(), set()
 processes, ports = [], set()
@@ -361,6 +362,10 @@ class Cluster:
         outcome = self.outcome(self.save(body, queue), queue)
         need(outcome.get("state") == "published", f"a batch is not proven: {outcome}")
         return outcome
+
+    def fill_a_pack(self) -> None:
+        for number in range(PACKED_AFTER_ENTRIES):
+            need(self.insist("POST", f"/v1/workers/w{number + 1}/revoke?force=true").code == 200, "a name is not revoked")
 
     def open_upload(self, body):
         """Sends all of a batch but its last byte. The upload stays open for as long as the result is kept."""

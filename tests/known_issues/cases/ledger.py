@@ -10,7 +10,6 @@ from bucket import Bucket
 from rig import NO_WORKERS, PATIENCE, Cluster, attempt, case, fixed, need, needs_root, ruin, run, wait_for
 
 PAGE_BYTES = 4096
-PACKED_AFTER_ENTRIES = 512
 
 
 @fixed
@@ -19,8 +18,7 @@ def a_lone_coordinator_with_damaged_pages_in_its_cache_gives_no_wrong_answer(con
     cluster = Cluster().start(NO_WORKERS, workers=0)
     upload = ("POST", "/v1/batches", cluster.generate())
     need(cluster.insist(*upload, key="first").code == 202, "the batch is not saved")
-    for number in range(PACKED_AFTER_ENTRIES):
-        need(cluster.insist("POST", f"/v1/workers/w{number + 1}/revoke?force=true").code == 200, "a name is not revoked")
+    cluster.fill_a_pack()
     wait_for("the first pack to be in the cache", Path("c0/cache.redb").exists)
     with Path("c0/cache.redb").open("r+b", buffering=0) as file:
         pages = file.read()

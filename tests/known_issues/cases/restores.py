@@ -116,9 +116,12 @@ def a_disk_that_is_put_back_gives_a_waiting_batchs_body_and_seed(control):
 
 @fixed
 def a_returning_mirror_keeps_the_last_copy_of_old_outcomes(control):
-    """The others go on without it. They and the archive are then lost, except in the control."""
+    """It has the first only in a pack. The others go on without it. They and the archive are then lost, except in the control."""
     cluster = Cluster(coordinators=3).start()
     proof, body = cluster.prove()["proof"], cluster.generate()
+    cluster.fill_a_pack()
+    slots, packs = Path("c2/chain/log"), Path("c2/chain/packs")
+    wait_for("a pack in place of its slots", lambda: any(packs.glob("*/*.entries")) and not any(slots.glob("*/*00??")))
     cluster.prove(body)
     need(cluster.insist("GET", "/v1/batches/2", k=2).code == 200, "the third coordinator has not caught up")
     cluster.nodes["c2"].stop()

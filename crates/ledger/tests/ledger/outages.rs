@@ -142,3 +142,22 @@ async fn a_flood_in_one_queue_gets_only_its_turn() {
     keep("small", 0).await.unwrap();
     assert!(flood.iter().filter(|request| request.is_finished()).count() <= 6);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_mark_that_hangs_is_named_and_holds_up_no_batch() {
+    let (mut rig, mark) = (Rig::new(1).await, Disk::holding(Snapshot::new()));
+    rig.options.mark = Some(mark.clone());
+    rig.options.mark_name = "mark".into();
+    rig.start_all();
+    let term = rig.lead(0).await;
+    add_queue(&term, QUEUE).await;
+    let is_named = || rig.ledger(0).health().warnings.iter().any(|it| it.contains("--mark-file cannot be written"));
+
+    mark.spoil(|_, _| Some(Spoil::Hold));
+    timeout(Duration::from_secs(60), prove(&term, 1..=2)).await.expect("no batch waits for the mark for long");
+    assert!(is_named());
+
+    let stale = mark.snapshot();
+    mark.heal();
+    until("the mark to be written again", async || !is_named() && mark.snapshot() != stale).await;
+}

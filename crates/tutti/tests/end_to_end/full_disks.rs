@@ -56,7 +56,7 @@ async fn saved_batches_outlast_a_disk_that_another_program_fills_and_the_status_
     eventually("the status says that the disk is full", async || {
         fill(filler);
         let status = cluster.request("coordinator-0", "GET", "/v1/status").send().await.unwrap();
-        status.text().await.unwrap().contains("full")
+        status.text().await.unwrap().contains("disk is full")
     })
     .await;
     fill(filler);
