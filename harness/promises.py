@@ -58,16 +58,17 @@ def nothing_saved_is_lost(history):
             yield "P1", audit, f"{history.saved.ever()} ids were given out, and outcomes end at {audit['last_id']}"
 
 
-def repeats_a_post(history, ack):
-    """Whether a PUT's id may be that of a POST of the same batch. The same bytes under the same id are no new submission."""
-    return ack.get("may_repeat") and any(
-        post["batch"] == ack["batch"]
+def posts_repeated_by(history, ack):
+    """The POSTs of a PUT's batch that may have taken its id. The same bytes under the same id are no new submission."""
+    return ack.get("may_repeat") and [
+        post
+        for post in history.posts
+        if post["batch"] == ack["batch"]
         and "named" not in post
         and post["began"] < ack["at"]
         and post["query"].get("rewind") != "true"
         and (post["body"] == ack["body"] or post["sent"] and post["status"] is None)
-        for post in history.posts
-    )
+    ]
 
 
 @check
@@ -78,9 +79,10 @@ def an_id_names_one_submission(history):
         if post["sent"] or post["status"] == 202:  # An open upload has no id before its seal.
             sealed = post.get("sealed") or post["began"]
             first_sent[post["submission"]] = min(sealed, first_sent.get(post["submission"], sealed))
-    for ack in (ack for ack in history.acks if not repeats_a_post(history, ack)):
-        batch_id = ack["body"]["batch_id"]
-        if (first := by_id.setdefault(batch_id, ack))["submission"] != ack["submission"]:
+    acks = [(ack, posts_repeated_by(history, ack) or []) for ack in history.acks]
+    for ack, repeated in sorted(acks, key=lambda pair: bool(pair[1])):  # A repeat is compared with the others.
+        batch_id, identity = ack["body"]["batch_id"], "batch" if repeated else "submission"
+        if (first := by_id.setdefault(batch_id, ack))[identity] != ack[identity]:
             yield "P1", ack, f"id {batch_id} went to {ack['batch']}, and to {first['batch']} on line {first['line']}"
         if (first := by_key.setdefault(ack["submission"], ack))["body"]["batch_id"] != batch_id:
             yield (
@@ -88,7 +90,7 @@ def an_id_names_one_submission(history):
                 ack,
                 f"the key got id {batch_id}, and id {first['body']['batch_id']} on line {first['line']}",
             )
-        known, line = history.saved.before(first_sent[ack["submission"]])
+        known, line = history.saved.before(min(first_sent[post["submission"]] for post in [ack, *repeated]))
         if batch_id <= known:
             yield "ids", ack, f"a new batch got id {batch_id}, after line {line} had shown id {known}"
     for post in history.posts:
@@ -111,6 +113,24 @@ def outcomes_belong_to_their_batches(history):
         for event in history.versions.get(batch_id, []):
             if objection := chaining.objection(history, uploads[submission], event["outcome"], last_proofs[batch_id]):
                 yield objection[0], event, objection[1]
+
+
+def may_be_a_misfit(history, post):
+    """Whether a POST was refused for the chain, and the record does not show that it fitted, whatever the refusal says.
+
+    It fitted if it starts where the last id ends, no batch that waited has failed, and the next id went to its own later upload.
+    """
+    if not is_off_the_chain(post["status"], post["body"]):
+        return False
+    (last, _), (done, _) = history.saved.before(post["began"]), history.done.before(post["began"])
+    ahead = [history.outcomes.get(batch_id, {}) for batch_id in range(min(done + 1, last), last + 1)]
+    copies = [other for other in history.posts if other["batch"] == post["batch"] and other is not post]
+    return not (
+        all(outcome.get("state") == "published" for outcome in ahead)
+        and ahead[-1]["public_inputs"][2:4] == history.batches[post["batch"]]["public_inputs"][:2]
+        and all(post["at"] <= other["began"] for other in copies)
+        and any(other["status"] == 202 and other["body"]["batch_id"] == last + 1 for other in copies)
+    )
 
 
 @check
@@ -375,7 +395,7 @@ def planned_restarts_refuse_nothing(history):
             post["phase"] in ("rolling restart", "operations")
             and post["status"] in (429, 503)
             and history.batches[post["batch"]]["kind"] == "valid"
-            and not is_off_the_chain(post["status"], post["body"])
+            and not may_be_a_misfit(history, post)
             and not (post["status"] == 429 and is_behind_a_burst(history, post))
         ):
             yield "restarts", post, f"coordinator {post['to']} refused {post['batch']}: {post['body']}"

@@ -2,10 +2,9 @@
 
 import json
 
-from api import is_off_the_chain
 from blobs import ORDER
 from history import verify
-from promises import check
+from promises import check, may_be_a_misfit
 
 
 @check
@@ -68,5 +67,5 @@ def a_bad_neighbour_makes_nobody_late(history):
             yield "neighbours", wait, f"{wait['batch']} waited {wait['at'] - wait['began']:.1f} s in {wait['phase']}"
     for post in history.posts:
         is_whole_fleet = post["phase"].startswith("neighbour") and post["phase"] != "neighbour-keyless"
-        if is_whole_fleet and post["status"] in (429, 503) and not is_off_the_chain(post["status"], post["body"]):
+        if is_whole_fleet and post["status"] in (429, 503) and not may_be_a_misfit(history, post):
             yield "neighbours", post, f"{post['batch']} was refused in {post['phase']}: {post['body']}"

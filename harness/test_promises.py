@@ -46,6 +46,40 @@ def answer(path: str, **body) -> dict:
     return {"event": "http", "path": path, "status": 200, "body": {"circuit": {"params": {}}} | body}
 
 
+def upload(batch: str, status: int | None, body: dict | None = None, **notes) -> dict:
+    call = {"event": "http", "path": "/v1/batches", "batch": batch, "key": None, "sent": True, "to": 0}
+    return call | {"status": status, "body": body, "phase": "rolling restart"} | notes
+
+
+class NamedIds(unittest.TestCase):
+    def test_a_put_may_repeat_only_an_id_that_its_lost_post_could_have_taken(self):
+        def judge(*events):
+            put = upload("b", 202, {"batch_id": 1}, named=1, may_repeat=True)
+            return broken(promises.an_id_names_one_submission, *events, put)
+
+        lost, shown = upload("b", None), answer("/v1/status", last_accepted=1)
+        self.assertEqual(judge(lost, shown) + judge(upload("b", 202, {"batch_id": 1})), [])
+        self.assertEqual(judge(shown, lost), ["ids"])
+        self.assertEqual(judge(lost, upload("a", 202, {"batch_id": 1})), ["P1"])
+
+    def test_the_chain_is_no_excuse_for_refusing_a_batch_that_fits(self):
+        def judge(start=1, next_id=2, state="published", earlier=()):
+            return broken(
+                promises.planned_restarts_refuse_nothing,
+                {"event": "pace", "every_s": 1},
+                {"event": "batch", "name": "b", "kind": "valid", "public_inputs": [start, start, 2, 2]},
+                upload("a", 202, {"batch_id": 1}),
+                *earlier,
+                upload("b", 429, {"detail": "it is not at the end of the chain"}),
+                upload("b", 202, {"batch_id": next_id}, named=next_id),
+                {"event": "outcome", "outcome": {"batch_id": 1, "state": state, "public_inputs": [0, 0, 1, 1]}},
+                backlog_max=9,
+            )
+
+        self.assertEqual(judge(), ["restarts"])
+        self.assertEqual(judge(start=0) + judge(next_id=3) + judge(state="failed") + judge(earlier=[upload("b", None)]), [])
+
+
 class Fleet(unittest.TestCase):
     def test_a_worker_exits_well_and_within_its_notice(self):
         for took_s, code, expected in [(10.2, 0, []), (12, 0, ["leaving"]), (1, -15, ["leaving"])]:
