@@ -7,9 +7,10 @@ use alloy_primitives::{B256, U256, keccak256};
 use axum::http::StatusCode;
 use tokio::net::TcpListener;
 
-use crate::anvil::OPERATOR_KEY;
+use crate::anvil::{Anvil, OPERATOR_KEY};
 use crate::gateway::{Gateway, SECRET};
 use crate::rollup::*;
+use crate::stand_in::{Stage, word};
 use crate::support::*;
 
 const GWEI: u128 = 1_000_000_000;
@@ -18,37 +19,56 @@ fn with_signer(url: &str) -> String {
     format!("--signer-url {url} --signer-token-file signer.token --blobs generator.state.blobs")
 }
 
-/// For each transaction, the settler dies after its first request, then after its second, and so on, each time before it
-/// gets the answer. The last two lives have both sent the transaction.
-///
+/// The settler dies after its first request, then after its second, and so on, each time before it gets the answer. A block
+/// is mined once `sends` of its lives have sent a transaction.
+async fn kill_at_every_request(chain: &Anvil, sends: usize, mut start: impl FnMut(&Gateway) -> Running) {
+    let (paid_for, mut requests, mut sent) = (chain.paid_for().await, 0, 0);
+    while sent < sends {
+        requests += 1;
+        assert!(requests < 100, "the settler sends nothing");
+        let gateway = Gateway::start(&chain.url).await;
+        gateway.record().silent_from = Some(requests);
+        let mut settler = start(&gateway);
+        eventually("the settler gets to its last request", async || gateway.record().methods.len() >= requests).await;
+        settler.child.kill().await.unwrap();
+        sent += gateway.record().methods.iter().filter(|method| *method == "eth_sendRawTransaction").count();
+    }
+    chain.mine().await;
+    assert!(chain.paid_for().await > paid_for);
+    println!("transaction {paid_for} took {requests} lives");
+}
+
 /// At the fork, each new life must suspect that the last has sent batch 5, and begins with a withdrawal. So the life that
 /// gets past the fork is a whole one.
 pub async fn killed_at_every_step(rollup: &Rollup) {
     let chain = rollup.chain().await;
+    let start = |gateway: &Gateway| settler(&rollup.cluster, &chain, &gateway.url, &with_signer(&gateway.url));
     while chain.settled().await != TO_SETTLE[..3] {
-        let paid_for = chain.paid_for().await;
-        assert!(paid_for < TRANSACTIONS);
-        let (mut requests, mut sends) = (0, 0);
-        while sends < 2 {
-            requests += 1;
-            assert!(requests < 100, "the settler sends nothing");
-            let gateway = Gateway::start(&chain.url).await;
-            gateway.record().silent_from = Some(requests);
-            let mut settler = settler(&rollup.cluster, &chain, &gateway.url, &with_signer(&gateway.url));
-            eventually("the settler gets to its last request", async || gateway.record().methods.len() >= requests)
-                .await;
-            settler.child.kill().await.unwrap();
-            sends += gateway.record().methods.iter().filter(|method| *method == "eth_sendRawTransaction").count();
-        }
-        chain.mine().await;
-        assert!(chain.paid_for().await > paid_for);
-        println!("transaction {paid_for} took {requests} lives");
+        assert!(chain.paid_for().await < TRANSACTIONS);
+        kill_at_every_request(&chain, 2, start).await;
     }
     let earlier = chain.withdrawals().await;
     assert!(earlier <= 1);
+    kill_at_every_request(&chain, 1, start).await;
     let _settler = settler(&rollup.cluster, &chain, &chain.url, WITH_KEY);
     chain.mine_until(6).await;
-    rollup.check_with_withdrawals(&chain, earlier + 1).await;
+    rollup.check_with_withdrawals(&chain, earlier + 2).await;
+}
+
+/// With no fork, the settler needs no whole life, and pays for nothing but the change and the batch.
+pub async fn killed_at_every_step_of_a_change_of_verifier(rollup: &Rollup) {
+    let stage = Stage::new(rollup).await;
+    stage.chain.allow(stage.chain.deploy(&rollup.stand_in, &word(7)[..]).await).await;
+    stage.publish([0, 1], 1);
+    stage.queue().outcomes[0]["key"] = serde_json::json!(word(7));
+    for _ in 0..2 {
+        kill_at_every_request(&stage.chain, 2, |gateway| {
+            stage.settler_behind(gateway, &format!("--signer-url {} --signer-token-file signer.token", gateway.url))
+        })
+        .await;
+    }
+    stage.chain.mine().await;
+    assert_eq!((stage.chain.settled().await, stage.chain.paid_for().await), (vec![1], 2));
 }
 
 /// Their caps differ, so their transactions do too. The first block waits until both have offered one.

@@ -33,6 +33,7 @@ async fn each_batch_settles_once_whatever_happens() {
     let rollup = &Rollup::start().await;
     thread::scope(|scope| {
         start(scope, rollup, faults::killed_at_every_step);
+        start(scope, rollup, faults::killed_at_every_step_of_a_change_of_verifier);
         start(scope, rollup, faults::two_at_once);
         start(scope, rollup, faults::reorgs);
         start(scope, rollup, faults::stuck_and_dropped);

@@ -119,9 +119,13 @@ impl<'a> Stage<'a> {
     }
 
     pub fn settler(&self, flags: &str) -> Running {
+        self.settler_behind(&self.gateway, flags)
+    }
+
+    pub fn settler_behind(&self, gateway: &Gateway, flags: &str) -> Running {
         let key = if flags.contains("--signer-url") { "" } else { "--key-file operator.key" };
         let flags = format!("{key} --blobs {} {flags}", self.folder.path().display());
-        settler_of(&self.queue_url, self.rollup.cluster.dir(), &self.chain, &self.gateway.url, &flags)
+        settler_of(&self.queue_url, self.rollup.cluster.dir(), &self.chain, &gateway.url, &flags)
     }
 
     pub fn queue(&self) -> MutexGuard<'_, Queue> {
