@@ -657,3 +657,67 @@ The last three leads were all true:
 | Once a queue's last proof is another circuit's, the settler settles none of the earlier payments, even with `--hold-after` | Fixed for `--hold-after`: `held_back_before_another_circuit`. Without that flag the settler still stops, since it may have been given the wrong queue |
 | A liar whose two errors cancel in the proof gets a sound worker quarantined, since `convict_author_of_wrong_sum` judges a sum by the replies in the proof | [Fixed](bugs/errors-that-cancelled-convicted-a-sound-worker.md) |
 | `tutti payments rewind`, given a queue with no proof, goes to the genesis if the queue that proved its batches was removed | A known issue. The command looks for a proof of the state in each other queue, and no route lists the removed queues. The cure is such a route |
+
+## Tests that changed with the fixes of losses and wrong answers
+
+This is a model's review of the tests and checkers that changed between f2d7d8c3 and a493c3bc. It is no audit. That model had written none of those changes, and judged most by reading. It wrote the changes that are marked *tightened*, which have had no second reader.
+
+### The fault harness
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| A sender whose `POST` is refused for the chain sends it under the next id | It was outdated: no such `POST` is saved now | **Weaker.** Batches still fail off the chain. But the sender leaves at the first 429, so it seldom meets the final 409 |
+| Those refusals are exempt in restarts and beside a bad neighbour | Outdated | It was weaker, since the new check believes the refusal's words. *Tightened:* `may_be_a_misfit` ends the exemption where the record shows that the batch fitted. During other faults, only the words are checked |
+| They are exempt from "only a full backlog gets 429", and may get 409 | Outdated | As strict for every other refusal |
+| A `PUT` that may repeat a lost `POST` was exempt from all checks of ids | Yes: the same bytes under the same id are a repeat | It was weaker. *Tightened:* the id must be no other batch's, and newer than all that had shown before that `POST` |
+| The outage's batches rewind | Outdated | Yes. Otherwise a refusal for the chain would pass for one for the shortage |
+
+### The ledger, the members and the model
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| A takeover may make 16 calls to the archive, and not 12 | No | **The product is dearer,** by [the second look](one-log/pauses.md). An aged ledger is held to a new one as before |
+| The expected failure with a very deep buffer tries 20 Mbit/s too | No, but one speed shows little | Yes. **The fault has moved, and spread a little.** Of 18 links, with 20 to 100 Mbit/s and buffers of 0.5 to 1 s, a sound leader is accused on 10, and was on 8. It no longer is at 100 Mbit/s. It newly is at 50 from 0.7 s, and at 20 with 0.5 s |
+| `a_repair_keeps_what_a_silent_mirror…` demands a refusal | Yes: that repair guessed | Yes, and the referee still judges the end. The cost is a wait for that mirror |
+| `mirrors_refuse_an_entry_of_a_closed_era` has one more fault, and `new_mirrors_count_only…` cuts by the disk | The second look would have hidden their rules | Yes, by reading |
+| `a_hole_beneath_unconfirmed_terms…` loses the mirrors too | Outdated: a bidder finishes the earlier `Term` | Its assertions are the same |
+| `an_abandoned_proof_is_not_found…` and `both_groups_go_back…` expect a refusal first | Yes: they let an id pass that was too low | Stricter. The old cases follow |
+| `a_hole_in_every_copy…` leaves the evidence out of its comparison | Outdated | Yes. Every earlier object is still compared |
+| `a_stored_ledger_opens_whole` leaves out `backup-end` | In part: it served a backup as the archive | **Weaker, and the product was worse when this was read.** An archive that began as a copied backup keeps that object, and no longer opened |
+| The simulation's operator answers a restore's questions with the lower `--at`, and with `--lost` when no fault is under way | Outdated | Yes for losses: it takes the riskier answer, and the referee has no new excuse for it. Nothing checks that a question was needed |
+| `forget_ids_after` forgets cancels too | Yes: it forgot those ids' batches and outcomes already | Yes |
+| `a_waiting_batch_may_rewind…` expects batch 5 to rewind | Yes: it abandons a proof | Yes |
+| The members' oracle writes a label if none was ever written | It demanded that an unreadable journal count as empty | Yes once a ledger exists. Before that, such a member now waits |
+| The model excludes mirrors that go back to a loser in a paused write's slot | Yes: it ended all writes at a refill | The old model had no such write, so no old fault is gone. **The excluded fault loses a confirmed entry,** and is [a limit](limits.md#a-write-that-stays-paused-while-copies-go-back-again-and-again) |
+| The model lets both groups' faults take a body that has not been listed | Yes: its refill copied open uploads, as the code's does not | **Weaker.** It assumes that no client has the id by then, but a repeat or a read can get it |
+| The model's searches | No | **Weaker.** Six that were complete now run out of time, with no violation. A restore that keeps the archive's last entry is not modelled |
+| The mutants' rows follow moved code | Outdated | No mutant is gone, and two rows are new. This review ran none |
+
+### The API and its clients
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| Batches that fit nowhere name the next id or rewind, in `Cluster::hold` and six files | Outdated | Yes: the assertions are the same |
+| `uploads_that_overlap…` demands the chain's order | It accepted that a valid batch failed | Stricter on order. **Weaker on refusals:** it repeats a `POST` after a final 409. Valid batches [did get one](bugs/post-guard-refused-too-much.md), and `order.rs` now has those cases |
+| In `order.rs`, a skip and a failed batch's child are refused, and 429 replaces 503 | Outdated | Yes. The child must get a final answer beside a silent coordinator and an open upload |
+| An upload that broke off gets 408, and a passed limit gets `over_limit` | Yes | Yes |
+| `--check-memory` is 512, and not 100 | The program refuses less | Yes: the same poison must meet the limit |
+| `a_stranger_s_answer_is_an_error` became `no_answer_of_a_gateways_ends_any_call` | Yes | Stricter |
+| Mocks send `source` and `Tutti-Ledger` | Outdated | **Weaker across versions:** those tests no longer show the client an earlier coordinator's errors |
+| `a_date_in_retry_after…` counts attempts, and not refusals | A gateway's answer is no refusal now | Yes |
+| A crowd's threads get time to set their priority | Yes: it raced | Yes, and a proving thread must now exist |
+| The README's known issues count in no budget of words | It could keep a bug off that list | Looser, and meant |
+
+### The settler, the sequencer and the wallet
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `Rollup::check` and other cases expect a withdrawal at a fork | Yes: a peer could still settle the abandoned batch | Yes. Counts that were exact still are, but `two_at_once` allows one or two. **The product is dearer** by 0.004 ether and a block for each start at a fork |
+| `killed_at_every_step` stopped killing at the fork | No | It was weaker. *Tightened:* the withdrawal is killed at every request, and so are a change of verifier and the batch after it, on a chain with no fork. **The product is worse:** a settler that dies in every block never passes a fork, and pays in each life |
+| A broken node or a missing contract makes the settler and the sequencer wait | In part: a node may only lag | The words and the secrets are still checked. **A mistyped address no longer ends the program** |
+| The frozen contract has a stage of its own, and the figures for gas follow the new formula | Outdated | Yes. The contract's limits for Osaka are the same |
+| The sequencer's stand-in derives its blocks' hashes, and the real chain's test mines past the old finality | Yes: no chain keeps a hash for other contents | Yes |
+| The wallet must succeed on a pruned node, and not fail | Yes | Stricter |
+| The wallet's odd signer draws random nonces | Yes: two forms of one signature are no difference | Yes |
+| The wallet's result precedes its warning, a hash shows twice, and the dead node's case has moved | Outdated | Yes |
+| Two scripts of an independent test, about a fast clock, add `--lost` to a restore | Outdated: a restore needs every mirror | Yes: nothing else in them differs |
