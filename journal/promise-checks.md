@@ -660,7 +660,7 @@ The last three leads were all true:
 
 ## Tests that changed with the fixes of losses and wrong answers
 
-This is a model's review of the tests and checkers that changed between f2d7d8c3 and a493c3bc. It is no audit. That model had written none of those changes, and judged most by reading. It wrote the changes that are marked *tightened*, which have had no second reader.
+This is a model's review of the tests and checkers that changed between f2d7d8c3 and aa717a79. It is no audit. That model had written none of those changes, and judged most by reading. It wrote the changes that are marked *tightened*, which have had no second reader.
 
 ### The fault harness
 
@@ -721,3 +721,12 @@ This is a model's review of the tests and checkers that changed between f2d7d8c3
 | The wallet's odd signer draws random nonces | Yes: two forms of one signature are no difference | Yes |
 | The wallet's result precedes its warning, a hash shows twice, and the dead node's case has moved | Outdated | Yes |
 | Two scripts of an independent test, about a fast clock, add `--lost` to a restore | Outdated: a restore needs every mirror | Yes: nothing else in them differs |
+
+### Tests that could fail by chance
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `wide_slices_per_core` takes the median of 24 seeds, and not the mean of 8 | Yes, by [its margins](simulator.md): the slow seeds decided it | The case, the bound and the first eight seeds stay. It no longer sees harm to a minority of seeds |
+| `a_standby_gives_the_status_though…` bears one round with a problem in a served status | Yes: a stalled standby rightly says so | Yes for refusals. A false problem must now show in two rounds |
+| A worker's priorities are compared with its launcher's, a full disk must be named in full, and a returning mirror has an outcome only in a pack | Each could pass with no cause | Stricter |
+| The simulator's referee knows `over_limit` | Outdated | Yes |
