@@ -47,6 +47,11 @@ impl Log {
         self.evidence.lock().values().flatten().cloned().chain(remembered).collect()
     }
 
+    /// Whether the known chain is long enough to keep some evidence, and has not been found to.
+    pub fn has_unjudged_evidence(&self) -> bool {
+        self.chain().is_some_and(|chain| self.open_evidence().iter().any(|evidence| evidence.is_reached_by(&chain)))
+    }
+
     pub fn chain(&self) -> Option<Arc<Chain>> {
         self.reader.latest.get()
     }

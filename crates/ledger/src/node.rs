@@ -230,6 +230,8 @@ impl Node {
     /// Records whether a survey that heard enough copies found a loss.
     pub fn note_survey<T>(&self, result: &Result<T>) {
         let loss = match result {
+            // The evidence has come since that survey or bid began, so only a later one can end the halt.
+            Ok(_) if self.log.has_unjudged_evidence() => self.status.lock().loss.clone(),
             Ok(_) => None,
             Err(Error::Halted(why)) => Some(why.clone()),
             Err(_) => return,

@@ -23,7 +23,7 @@ use crate::waiting::{PATIENCE, within};
 const FIRST_TRIES_MAX: u64 = 10;
 
 /// Searches whenever a copy lists other abandoned entries than before, and whenever a batch that was in doubt has got its
-/// outcome, which may be that it is lost.
+/// outcome, which may be that it is lost. Returns at a halt, which ends the term.
 pub async fn keep_salvaging<F: Future<Output = Result<Reply>>>(tenure: &Tenure, submit: impl Fn(Request) -> F) {
     let (node, mut searched, mut tries) = (&tenure.node, None, 0);
     if tenure.chain().label().era == 0 {
@@ -46,8 +46,12 @@ pub async fn keep_salvaging<F: Future<Output = Result<Reply>>>(tenure: &Tenure, 
         }
         let is_new =
             searched.as_ref().is_none_or(|(old, doubts)| !listed.is_subset(old) || *doubts != in_doubt(&chain));
-        if is_new && search(tenure, &chain, &stores, &submit).await.is_ok() {
-            searched = Some((listed, in_doubt(&chain)));
+        if is_new {
+            match search(tenure, &chain, &stores, &submit).await {
+                Ok(()) => searched = Some((listed, in_doubt(&chain))),
+                Err(Error::Halted(_)) => return,
+                Err(_) => {}
+            }
         }
         // A copy that keeps failing must not keep the ledger out of service.
         tries += 1;

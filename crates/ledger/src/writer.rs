@@ -9,7 +9,7 @@ use tutti_records::{Earlier, Edit, UploadId, apply, decide};
 
 use crate::append::Overtaken;
 use crate::chain::Chain;
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::object::encode;
 use crate::recalling::MARK_PATIENCE;
 use crate::tenure::{Answer, Tenure};
@@ -53,6 +53,11 @@ pub async fn write(tenure: &Tenure) -> Overtaken {
         tenure.work.change(|work| work.is_at_rest = false);
 
         let (mut edits, replies) = decide_waiting(tenure, &chain).await;
+        // Deciding may wait for a copy, and no entry may begin in a halt that has come meanwhile.
+        if let Some(why) = node.halt() {
+            replies.into_iter().for_each(|(_, to)| drop(to.send(Err(Error::Halted(why.clone())))));
+            continue;
+        }
         let needs_note = !edits.is_empty();
         if edits.is_empty() && note_due.is_none_or(|due| Instant::now() < due) {
             replies.into_iter().for_each(|(answer, to)| drop(to.send(Ok(answer))));

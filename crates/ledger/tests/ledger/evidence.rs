@@ -160,3 +160,19 @@ async fn a_slot_with_a_bad_bit_in_its_name_halts_nothing() {
         assert_eq!(rig.fresh(0).await.state().progress(QUEUE).last_published, 4);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_first_search_halts_saves_nothing() {
+    let (rig, _term, lost, _) = restored_too_low().await;
+    rig.stop_all();
+    // The archive keeps the restore's label, so only a search reads the old era.
+    rig.archive.edit(|objects| *objects = lost[0].clone().into_iter().chain(objects.clone()).collect());
+    rig.start_all();
+    for _ in 0..100 {
+        if let Ok(term) = rig.ledger(0).bid().await {
+            panic!("a term began, and a batch got {:?}", save(&term, "retried").await);
+        }
+        sleep(Duration::from_millis(100)).await;
+    }
+    assert_stays_halted(&rig, 0, 5).await;
+}
