@@ -102,8 +102,8 @@ async fn search<F: Future<Output = Result<Reply>>>(
     // An entry that may never have been confirmed can only take rights away: a worker's, or a batch's to its proof.
     let takes_away = |edit: &Edit| matches!(edit, Edit::Revoke(_)) || edit.cancels().is_some();
     offer(tenure, &abandoned.unconfirmed(), takes_away, submit).await?;
-    // A proof can be checked only once its verifying key is back.
-    for wants_proofs in [false, true] {
+    // A proof can be checked only once its verifying key is back, and an idempotency key belongs to the id whose proof is.
+    for wants_proofs in [false, true, false] {
         for nth in 0..abandoned.runs() {
             let is_wanted = |edit: &Edit| edit.may_be_salvaged() && edit.proof().is_some() == wants_proofs;
             offer(tenure, &abandoned.run(chain, nth).await?, is_wanted, submit).await?;

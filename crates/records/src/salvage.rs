@@ -31,9 +31,10 @@ fn salvage_of_id(state: &State, earlier: &Earlier, era: u64, edit: &Edit) -> Opt
     }
     let known = state.given_id(earlier, queue, id)?.batch;
     if let Some((hash, (_, request))) = edit.key() {
-        // The key of a lost batch is free, and its client may have used it again.
+        // The key of a lost batch is free, and its client may have used it again. Of two lost batches, the later keeps it.
         let held = earlier.0.get(&Subject::Key { queue: queue.clone(), hash }).and_then(Edit::key);
-        let is_unused = held.is_none_or(|(_, (held, _))| held < id && state.is_lost(earlier, queue, held));
+        let is_lost = |id| state.is_lost(earlier, queue, id);
+        let is_unused = held.is_none_or(|(_, (held, _))| is_lost(held) && (held < id || !is_lost(id)));
         let is_same_batch = known.is_none_or(|known| known.matches(request));
         return (is_unused && is_same_batch).then(|| Edit::Key { queue: queue.clone(), hash, id, request });
     }

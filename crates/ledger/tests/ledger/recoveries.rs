@@ -312,3 +312,24 @@ async fn a_forks_new_archive_fails_at_any_failed_write_and_can_be_run_again() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_key_stays_with_its_proof_though_a_later_lost_batch_had_it_too() {
+    let (rig, term) = Rig::led(1).await;
+    let early = rig.back_up().await;
+    prove(&term, 1..=1).await;
+    let with_proof = rig.back_up().await;
+    rig.put_back(&nothing());
+    let term = rig.restore(&[&early], wishes(1, None)).await.unwrap();
+    let restored = rig.back_up().await;
+    assert_eq!(save(&term, "batch 1").await, Ok(Accepted::New(2)));
+    let with_repeat = rig.back_up().await;
+    rig.put_back(&nothing());
+    let _term = rig.restore(&[&restored], wishes(2, None)).await.unwrap();
+    rig.stop_all();
+    admin::add_abandoned(&rig.stopped_copies().await, vec![with_proof, with_repeat]).await.unwrap();
+    rig.start_all();
+    let term = rig.lead(0).await;
+    found(&term, 1).await;
+    assert_eq!(save(&term, "batch 1").await, Ok(Accepted::Repeat(1)));
+}
