@@ -231,7 +231,10 @@ async fn heed(node: &Arc<Node>, labelled: Labelled, own: Option<Option<Label>>) 
     node.copies.ledger.get_or_init(|| label.ledger);
     match node.log.chain().map(|chain| chain.label().era) {
         Some(era) if era < label.era => node.wants_survey.set(true),
-        Some(era) if era > label.era => node.wants_search.set(true),
+        Some(era) if era > label.era => {
+            node.wants_survey.set(true);
+            node.wants_search.set(true);
+        }
         _ => {}
     }
     Ok(())

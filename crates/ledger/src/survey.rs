@@ -216,6 +216,7 @@ impl Survey {
         log.note(self.shown().flat_map(|shown| shown.evidence.clone()));
         let mut learned = self.learn(log, heard).await;
         if learned.is_ok() && log.chain().is_some_and(|chain| chain.position().era >= self.restored()) {
+            self.note_closed_eras(log).await;
             learned = log.check_evidence(&self.sources).await;
         }
         let archive = self.archive.as_ref().map_err(Error::clone)?;
@@ -228,6 +229,18 @@ impl Survey {
         match (findings, log.chain().map(|chain| chain.tip.needs).or(named)) {
             (Err(Error::Halted(_)), Some(needs)) if !is_heard(needs) => Err(self.too_few(needs)),
             (findings, _) => findings,
+        }
+    }
+
+    /// A copy that has missed the last restore may show ids which that restore has not skipped.
+    async fn note_closed_eras(&self, log: &Log) {
+        for shown in self.shown().filter(|shown| shown.label.era < self.restored()) {
+            let read = Vec::from_iter(shown.slots.iter().cloned().flat_map(Slot::entries));
+            let Some(mark) = read.iter().filter_map(|entry| entry.attested()).max() else { continue };
+            let traced = self.sources.trace(mark, &[], &read).await;
+            log.note(
+                [traced.map_or_else(|_| Evidence::among(shown.label.ledger, mark, &read), |it| Evidence::of(&it))],
+            );
         }
     }
 

@@ -176,3 +176,22 @@ async fn a_leader_whose_first_search_halts_saves_nothing() {
     }
     assert_stays_halted(&rig, 0, 5).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_fast_clocks_era_denies_no_id_of_the_next_restore_before_any_leader_has_searched() {
+    let (rig, _term) = Rig::led(1).await;
+    let backup = rig.back_up().await;
+    rig.put_back(&[Snapshot::new(), Snapshot::new()]);
+    let term = rig.restore(&[&backup], Wishes { now_ms: 9_000_000, ..wishes(0, None) }).await.unwrap();
+    prove(&term, 1..=1).await;
+    rig.whole().await;
+    let stale = rig.hosts[0].disk.snapshot();
+    rig.put_back(&[Snapshot::new(), Snapshot::new()]);
+    let term = rig.restore(&[&backup], wishes(1, None)).await.unwrap();
+    prove(&term, 2..=3).await;
+    rig.whole().await;
+    rig.put_back(&[rig.archive.snapshot(), stale]);
+    rig.start_all();
+    assert!(rig.ledger(0).fresh().await.is_err());
+    assert_stays_halted(&rig, 0, 3).await;
+}
