@@ -240,6 +240,12 @@ async fn set_aside(stores: &mut Vec<Bounded>, name: &str, object: Bytes) -> Resu
 }
 
 impl Traces {
+    /// The evidence of ids beyond those that the ledger has `given` already. A halt could not take the others back, and earlier
+    /// releases served on with such entries in their copies.
+    pub fn evidence_beyond(&self, given: &LastIds) -> Vec<Evidence> {
+        self.evidence.values().filter(|evidence| !given.covers(&evidence.last_ids)).cloned().collect()
+    }
+
     fn add(&mut self, chain: &Chain, entry: &Entry, is_confirmed: bool, is_evidence: bool) {
         let (is_off, edits) = (chain.has(entry.mark) == Some(false), entry.edits());
         let ids = LastIds::from_iter(edits.iter().flat_map(Edit::last_ids));

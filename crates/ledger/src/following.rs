@@ -24,7 +24,7 @@ use crate::object::{self, decode, encode, is_taken};
 use crate::outflow::Outflow;
 use crate::pack::{self, Pack};
 use crate::recalling::{MARK_PATIENCE, keep_mark, keep_spreading, recall, watch};
-use crate::survey::{Grace, IS_BACKUP};
+use crate::survey::{Grace, IS_BACKUP, is_backup};
 use crate::takeover::Takeover;
 use crate::waiting::{PATIENCE, RETRY_PAUSE, within};
 
@@ -220,7 +220,7 @@ async fn heed(node: &Arc<Node>, labelled: Labelled, own: Option<Option<Label>>) 
             "it holds another ledger than this coordinator's --data-dir; {advice}"
         )));
     }
-    if !node.is_surveyed.get() && is_taken(&*node.copies.archive, BACKUP_END).await? {
+    if !node.is_surveyed.get() && is_backup(label, object::get(&*node.copies.archive, BACKUP_END).await?) {
         return Err(Error::Unavailable(IS_BACKUP.into()));
     }
     // A later restore's label hides the disk's last entries, so those are recalled first.

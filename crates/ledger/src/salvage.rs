@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
-use tutti_records::{Edit, Reply, Request, decide};
+use tutti_records::{Edit, LastIds, Reply, Request, decide};
 use tutti_store::Store;
 
 use crate::abandoned::Pool;
@@ -29,6 +29,7 @@ pub async fn keep_salvaging<F: Future<Output = Result<Reply>>>(tenure: &Tenure, 
     if tenure.chain().label().era == 0 {
         return std::future::pending().await;
     }
+    let given_before = tenure.chain().state().last_ids();
     loop {
         node.wants_search.set(false);
         let (chain, reachable) = (tenure.chain(), node.reachable());
@@ -47,7 +48,7 @@ pub async fn keep_salvaging<F: Future<Output = Result<Reply>>>(tenure: &Tenure, 
         let is_new =
             searched.as_ref().is_none_or(|(old, doubts)| !listed.is_subset(old) || *doubts != in_doubt(&chain));
         if is_new {
-            match search(tenure, &chain, &stores, &submit).await {
+            match search(tenure, &chain, &given_before, &stores, &submit).await {
                 Ok(()) => searched = Some((listed, in_doubt(&chain))),
                 Err(Error::Halted(_)) => return,
                 Err(_) => {}
@@ -86,6 +87,7 @@ fn in_doubt(chain: &Chain) -> usize {
 async fn search<F: Future<Output = Result<Reply>>>(
     tenure: &Tenure,
     chain: &Chain,
+    given_before: &LastIds,
     stores: &[(Option<u8>, Arc<dyn Store>)],
     submit: &impl Fn(Request) -> F,
 ) -> Result<()> {
@@ -94,7 +96,11 @@ async fn search<F: Future<Output = Result<Reply>>>(
         pool.add(store, *mirror, |position| is_abandoned(chain, position)).await?;
     }
     let abandoned = pool.abandoned(chain, node.sources(), chain.label().era, Check::Names).await?;
-    node.log.note(abandoned.traces(chain).await?.evidence.into_values());
+    let traces = abandoned.traces(chain).await?;
+    for evidence in traces.evidence.values().filter(|evidence| evidence.is_kept_by(chain) == Some(false)) {
+        tracing::warn!("{}", evidence.complaint(chain));
+    }
+    node.log.note(traces.evidence_beyond(given_before));
     if let halted @ Err(Error::Halted(_)) = node.log.check_evidence(node.sources()).await {
         node.note_survey(&halted);
         return halted;

@@ -20,7 +20,7 @@ use crate::evidence::{self, Evidence};
 use crate::label::{self, Label};
 use crate::layout::{self, BACKUP_END, LOG, Position};
 use crate::log::Log;
-use crate::object::{self, is_taken};
+use crate::object::{self, Stored, decode};
 use crate::quorum::{MirrorSet, Needs};
 use crate::sources::Sources;
 use crate::waiting::{PATIENCE, within};
@@ -60,10 +60,10 @@ pub struct Shown {
 
 impl Shown {
     pub async fn of_store(copies: &Copies, store: &dyn Store, known: Option<Position>) -> Result<Shown> {
-        let (labelled, markers, names, is_backup) =
-            try_join!(label::get(store), layout::markers(store), store.list(LOG), is_taken(store, BACKUP_END))?;
+        let (labelled, markers, names, end) =
+            try_join!(label::get(store), layout::markers(store), store.list(LOG), object::get(store, BACKUP_END))?;
         let (label, era) = (labelled.of(copies.ledger()?)?, markers.last().copied().unwrap_or(0));
-        Ok(Shown { is_backup, ..Shown::read(store, label, era, &names, known).await? })
+        Ok(Shown { is_backup: is_backup(label, end), ..Shown::read(store, label, era, &names, known).await? })
     }
 
     pub async fn of_mirror(link: &MirrorLink, known: Option<Position>) -> Result<Shown> {
@@ -117,6 +117,12 @@ impl Shown {
     pub fn has(&self, mark: Mark) -> bool {
         self.slots.iter().any(|slot| slot.entry.mark == mark)
     }
+}
+
+/// Whether a copy with this label and this `backup-end` is a backup. An earlier release's restore left that object behind.
+pub fn is_backup(label: Label, end: Stored) -> bool {
+    let is_past = |end: Mark| end.position.era < label.era;
+    !matches!(end, Stored::Absent) && !end.readable().and_then(|it| decode(&it.payload)).is_some_and(is_past)
 }
 
 /// Whether the slot holds a sound entry of another position, as after a bad bit in a name. That hides no entry of this position.

@@ -148,7 +148,7 @@ async fn status_by(copies: &Copies, check: Check) -> Result<Status> {
     Ok(Status { view, copies, problem: problem.map(|error| error.to_string()) })
 }
 
-/// Fails if a copy has abandoned entries with ids that no restore has skipped. A leader halts at those too.
+/// Fails if a copy has abandoned entries with ids that the ledger has still to give out. A leader halts at those too.
 async fn check_abandoned(copies: &Copies, survey: &Survey, log: &Log) -> Result<()> {
     let Some(chain) = log.chain().filter(|chain| chain.label().era > 0) else { return Ok(()) };
     let mirrors = copies.mirrors.iter().filter(|link| survey.mirrors.contains_key(&link.number));
@@ -158,7 +158,7 @@ async fn check_abandoned(copies: &Copies, survey: &Survey, log: &Log) -> Result<
         pool.add(&(Arc::new(Bounded(store)) as Arc<dyn Store>), mirror, |position| position.era < era).await?;
     }
     let abandoned = pool.abandoned(&chain, &survey.sources, era, Check::Names).await?;
-    log.note(abandoned.traces(&chain).await?.evidence.into_values());
+    log.note(abandoned.traces(&chain).await?.evidence_beyond(&chain.state().last_ids()));
     log.check_evidence(&survey.sources).await
 }
 

@@ -195,3 +195,39 @@ async fn a_fast_clocks_era_denies_no_id_of_the_next_restore_before_any_leader_ha
     assert!(rig.ledger(0).fresh().await.is_err());
     assert_stays_halted(&rig, 0, 3).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_backup_that_an_earlier_release_took_in_halts_only_while_its_ids_are_still_to_come() {
+    for last in [4, 5] {
+        let (rig, term, _, late) = restored_too_low().await;
+        prove(&term, 4..=last).await;
+        rig.whole().await;
+        rig.stop_all();
+        refusal(admin::add_abandoned(&rig.stopped_copies().await, vec![late]).await);
+        // That release set the entries aside, and wrote no evidence.
+        rig.disks().for_each(|disk| disk.edit(|objects| objects.retain(|name, _| !name.contains("evidence"))));
+        rig.start_all();
+        let term = rig.lead(0).await;
+        if last == 4 {
+            assert_stays_halted(&rig, 0, 5).await;
+        } else {
+            sleep(Duration::from_secs(30)).await;
+            prove(&term, 6..=6).await;
+            assert_eq!(admin::status(&rig.copies()).await.unwrap().problem, None);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backups_end_that_an_earlier_releases_restore_left_in_the_archive_stops_nothing() {
+    let (rig, term) = Rig::led(1).await;
+    prove(&term, 1..=1).await;
+    let mut backup = rig.back_up().await.snapshot();
+    rig.put_back(&[backup.clone(), Snapshot::new()]);
+    let _term = rig.restore(&[], wishes(1, None)).await.unwrap();
+    rig.stop_all();
+    rig.archive.edit(|objects| objects.extend(backup.remove_entry("chain/backup-end")));
+    rig.start_all();
+    prove(&rig.lead(0).await, 2..=2).await;
+    assert_eq!(admin::status(&rig.copies()).await.unwrap().problem, None);
+}
