@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
+use futures::try_join;
 use tutti_records::{Edit, LastIds, LedgerId};
 use tutti_store::{Fault, Store};
 
@@ -17,7 +18,8 @@ use crate::error::{Error, Result};
 use crate::evidence::{self, Evidence};
 use crate::indexes::Indexes;
 use crate::label::{self, Label};
-use crate::layout::{self, Position};
+use crate::layout::{self, BACKUP_END, MIRROR_NUMBER, Position};
+use crate::object::{self, Stored, decode, is_taken};
 use crate::quorum::MirrorSet;
 use crate::sources::Sources;
 
@@ -31,6 +33,8 @@ pub struct Gathered {
     pub era: u64,
     /// Each one's name, and its last entry.
     pub ends: Vec<(String, Option<Position>)>,
+    /// The entries that an archive has in their slots.
+    archived: Vec<Mark>,
     evidence: Vec<Evidence>,
     labels: Vec<(String, Label)>,
     stores: Vec<Arc<dyn Store>>,
@@ -44,7 +48,6 @@ pub struct Reading {
     pub all: Gathered,
     ledger: LedgerId,
     confirmed: BTreeSet<Mark>,
-    archived: Vec<Mark>,
 }
 
 /// A whole chain that a restore may keep.
@@ -66,7 +69,15 @@ impl Gathered {
     pub async fn of_backups(from: &[Arc<dyn Store>], copies: &Copies) -> Result<Gathered> {
         let mut all = Gathered::default();
         for (store, nth) in from.iter().zip(1..) {
-            all.add(format!("backup {nth}"), None, store.clone(), copies).await?;
+            // It may be a mirror's disk or an archive, whose last entry clients may have heard of.
+            let name = format!("backup {nth}");
+            let strict = Strict::unless_lost(copies, name.clone(), store.clone());
+            let kind = try_join!(object::get(&*strict, MIRROR_NUMBER), is_taken(&*strict, BACKUP_END));
+            let (number, is_backup) = kind.map_err(|fault| Error::from(fault).of(&name))?;
+            let is_archive = !is_backup && matches!(number, Stored::Absent);
+            let mirror = number.readable().and_then(|opened| decode(&opened.payload));
+            let held = all.add(name, mirror, store.clone(), copies).await?;
+            all.archived.extend(held.into_iter().filter(|_| is_archive));
             if all.labels.len() < nth {
                 return Err(Error::Refused(format!("backup {nth} holds no ledger; check --from")));
             }
@@ -112,7 +123,7 @@ impl Gathered {
 impl Reading {
     /// Adds the copies to the backups. A fork reads no copy.
     pub async fn of(copies: &Copies, backups: &Gathered, is_fork: bool) -> Result<Reading> {
-        let (mut all, mut read, mut archived) = (backups.clone(), MirrorSet::default(), Vec::new());
+        let (mut all, mut read) = (backups.clone(), MirrorSet::default());
         if !is_fork {
             let heads = copies.roll_call().await;
             copies.require(copies.numbers(), &heads)?;
@@ -120,13 +131,14 @@ impl Reading {
             for link in &copies.only(read).mirrors {
                 all.add(mirror_name(link.number), Some(link.number), link.store(), copies).await?;
             }
-            archived = all.add(ARCHIVE.into(), None, copies.archive.clone(), copies).await?;
+            let held = all.add(ARCHIVE.into(), None, copies.archive.clone(), copies).await?;
+            all.archived.extend(held);
         }
         let label =
             agree(&all.labels)?.ok_or_else(|| Error::Refused(format!("no copy holds a ledger; {BEGIN_ANEW}")))?;
         let (sources, confirmed) = (Sources::new(all.stores.clone(), copies.pack_entries), all.pool.confirmed());
         let copies = copies.only(read).of_ledger(label.ledger).with_stand_ins(label);
-        Ok(Reading { copies, sources, all, ledger: label.ledger, confirmed, archived })
+        Ok(Reading { copies, sources, all, ledger: label.ledger, confirmed })
     }
 
     /// The chain to keep, and any longer one that an earlier restore has passed over. With `is_proving`, the operator has said
@@ -253,7 +265,7 @@ impl Reading {
                 (other.position == position || other.position.era > position.era) && chain.has(*other) != Some(true)
             };
             // A takeover would keep the archive's entry, and a batch that nobody cancelled would get the same proof again.
-            let is_safe = self.archived.contains(&entry.mark)
+            let is_safe = self.all.archived.contains(&entry.mark)
                 || is_proving && edits.iter().all(|edit| tells_nothing(edit) || edit.proof().is_some());
             if self.marks_at(position).any(is_confirmed) {
                 Verdict::Drop

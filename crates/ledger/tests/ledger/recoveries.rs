@@ -333,3 +333,21 @@ async fn a_key_stays_with_its_proof_though_a_later_lost_batch_had_it_too() {
     found(&term, 1).await;
     assert_eq!(save(&term, "batch 1").await, Ok(Accepted::Repeat(1)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_is_given_as_a_backup_keeps_its_last_batch_as_it_would_in_its_place() {
+    let (rig, term) = Rig::led(3).await;
+    rig.whole().await;
+    save(&term, "one").await.unwrap();
+    let ((_, disk), archive) = (kill(&rig), rig.archive.snapshot());
+    for (copy, is_mirror) in [(archive, false), (disk, true)] {
+        let (from, mut wishes) = (Disk::holding(copy), proving(1));
+        rig.put_back(&nothing());
+        if is_mirror {
+            let why = refusal(rig.restore(&[&from], wishes.clone()).await);
+            wishes.at = why.split("--at ").nth(1).and_then(|rest| rest.split(' ').next()).map(Into::into);
+        }
+        let term = rig.restore(&[&from], wishes).await.unwrap();
+        assert_eq!(term.view().body(QUEUE, 1).await, Ok(("one".into(), SEED)));
+    }
+}
