@@ -86,6 +86,11 @@ impl Entry {
         }))
     }
 
+    /// Whether it changes what clients are told.
+    pub fn is_change(&self) -> bool {
+        self.edits().iter().any(|edit| !matches!(edit, Edit::Note | Edit::Drop { .. } | Edit::Term { .. }))
+    }
+
     pub fn position(&self) -> Position {
         self.mark.position
     }

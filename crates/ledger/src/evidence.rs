@@ -18,6 +18,7 @@ use crate::label;
 use crate::layout::{EVIDENCE, Position};
 use crate::object::{self, Stored, decode, encode};
 use crate::pack::ensure;
+use crate::sources::Sources;
 use crate::waiting::{PATIENCE, within};
 
 /// An earlier version's mark names no ledger and no entry of this version's.
@@ -34,6 +35,22 @@ pub struct Evidence {
 impl Evidence {
     pub fn of(chain: &Chain) -> Evidence {
         Evidence { ledger: chain.state().ledger(), mark: chain.head(), last_ids: chain.state().last_ids() }
+    }
+
+    /// The chain's last change. What follows that has told clients nothing, so a log may lack it once the chain is gone.
+    pub async fn of_last_change(chain: &Chain, sources: &Sources) -> Evidence {
+        let mut entry = chain.tip.last.clone();
+        while let Some(parent) = entry.parent.filter(|_| !entry.is_change()) {
+            let loose = chain.slot_at(entry.position()).and_then(|slot| slot.parent);
+            entry = match loose {
+                Some(loose) => loose,
+                None => match sources.entry(parent).await {
+                    Ok(packed) => packed,
+                    Err(_) => break,
+                },
+            };
+        }
+        Evidence { mark: entry.mark, ..Evidence::of(chain) }
     }
 
     /// What the entries that have been `read` show of this confirmed one.

@@ -72,9 +72,11 @@ impl Log {
             if mark.position.era < known.label().era || sources.is_on(known, mark).await? {
                 return Ok(());
             }
-            let other = sources.trace(mark, &[], read).await.map(|chain| Evidence::of(&chain));
-            let other = other.unwrap_or_else(|_| Evidence::among(known.state().ledger(), mark, read));
-            self.note([Evidence::of(known), other]);
+            let other = match sources.trace(mark, &[], read).await {
+                Ok(other) => Evidence::of_last_change(&other, sources).await,
+                Err(_) => Evidence::among(known.state().ledger(), mark, read),
+            };
+            self.note([Evidence::of_last_change(known, sources).await, other]);
             return Err(self.halt(format!("two histories are confirmed at the entry {mark}"), read));
         }
         match sources.trace(mark, known.as_slice(), read).await {
@@ -130,9 +132,8 @@ impl Log {
 
     /// Halts unless the chain keeps the one that is known, and all the evidence that it reaches. Returns that evidence.
     pub async fn check_keeps_memory(&self, chain: &Chain, sources: &Sources) -> Result<Vec<Evidence>> {
-        let known =
-            self.chain().filter(|known| chain.has(known.head()) != Some(true)).map(|known| Evidence::of(&known));
-        let mut reached = Vec::from_iter(known.into_iter().chain(self.open_evidence()));
+        let known = self.chain().filter(|known| chain.has(known.head()) != Some(true));
+        let mut reached = Vec::from_iter(known.as_deref().map(Evidence::of).into_iter().chain(self.open_evidence()));
         reached.retain(|evidence| evidence.is_reached_by(chain));
         for evidence in &reached {
             let is_kept = match evidence.is_kept_by(chain) {
@@ -141,7 +142,11 @@ impl Log {
             };
             if !is_kept {
                 // The known chain keeps its own evidence, and that must go out all the same.
-                self.evidence.lock().insert(evidence.name(), Some(evidence.clone()));
+                let lasting = match known.filter(|known| known.head() == evidence.mark) {
+                    Some(known) => Evidence::of_last_change(&known, sources).await,
+                    None => evidence.clone(),
+                };
+                self.evidence.lock().insert(lasting.name(), Some(lasting));
                 return Err(self.halt(evidence.complaint(chain), &chain.entries));
             }
         }

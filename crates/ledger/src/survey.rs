@@ -7,7 +7,6 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, try_join};
 use tokio::time::{Instant, timeout_at};
-use tutti_records::Edit;
 use tutti_store::{Fault, Store};
 
 use crate::calls::MirrorLink;
@@ -212,8 +211,7 @@ impl Survey {
 
     /// The last entry in any copy that changes what clients are told, whether or not it is confirmed.
     pub fn last_change(&self) -> Option<Mark> {
-        let is_change = |edit: &Edit| !matches!(edit, Edit::Note | Edit::Drop { .. } | Edit::Term { .. });
-        self.entries().iter().rfind(|entry| entry.edits().iter().any(is_change)).map(|entry| entry.mark)
+        self.entries().iter().rfind(|entry| entry.is_change()).map(|entry| entry.mark)
     }
 
     /// Learns as [`Survey::learn`] does, and sorts out the entries that follow. A hole is a loss only if enough copies answered.

@@ -231,3 +231,30 @@ async fn a_backups_end_that_an_earlier_releases_restore_left_in_the_archive_stop
     prove(&rig.lead(0).await, 2..=2).await;
     assert_eq!(admin::status(&rig.copies()).await.unwrap().problem, None);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_history_that_served_nobody_halts_nothing_once_the_right_copies_are_back() {
+    for (terms, first_back) in [(2, 0), (2, 1), (9, 0), (9, 1)] {
+        let (rig, term) = Rig::led(1).await;
+        prove(&term, 1..=1).await;
+        rig.whole().await;
+        let old = rig.snapshots();
+        prove(&term, 2..=4).await;
+        rig.whole().await;
+        let right = rig.snapshots();
+        rig.put_back(&old);
+        for _ in 0..terms {
+            rig.start_all();
+            let _term = rig.lead(0).await;
+            rig.whole().await;
+        }
+        for copy in [first_back, 1 - first_back] {
+            rig.stop_all();
+            rig.disks().nth(copy).unwrap().objects.replace(right[copy].clone());
+            rig.start_all();
+            sleep(Duration::from_secs(10)).await;
+            assert_eq!(rig.ledger(0).health().halt.is_some(), copy == first_back, "{terms} terms, copy {copy}");
+        }
+        assert_proven(&rig.lead(0).await, 4).await;
+    }
+}
