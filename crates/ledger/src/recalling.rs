@@ -55,7 +55,9 @@ async fn read_mark(node: &Node, folder: &dyn Store) -> Result<Option<Evidence>> 
     }
     // An earlier version's mark has another format, and has been read already.
     let is_absent = matches!(stored, Stored::Absent);
-    let may_be_new = is_absent || !node.options.earlier_ids.0.is_empty();
+    let is_empty =
+        async || folder.get(&node.options.mark_name).await.is_ok_and(|it| it.is_some_and(|it| it.is_empty()));
+    let may_be_new = is_absent || !node.options.earlier_ids.0.is_empty() || is_empty().await;
     // A coordinator can lead without its own disk, and with a mark that it has never written.
     if may_be_new && !matches!(timeout(MARK_PATIENCE, object::is_taken(&*node.disk, HAS_MARK)).await, Ok(Ok(true))) {
         return Ok(None);

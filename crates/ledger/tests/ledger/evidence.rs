@@ -258,3 +258,19 @@ async fn a_wrong_history_that_served_nobody_halts_nothing_once_the_right_copies_
         assert_proven(&rig.lead(0).await, 4).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_empty_mark_file_is_a_new_one_unless_the_coordinator_has_written_it() {
+    let (mut rig, empty) = (Rig::new(1).await, Snapshot::from([("mark".into(), "".into())]));
+    let mark = Disk::holding(empty.clone());
+    rig.options.mark = Some(mark.clone());
+    rig.options.mark_name = "mark".into();
+    rig.start_all();
+    let _term = rig.lead(0).await;
+    rig.whole().await;
+    rig.stop_all();
+    mark.objects.replace(empty);
+    rig.start_all();
+    sleep(Duration::from_secs(30)).await;
+    assert!(rig.ledger(0).bid().await.err().unwrap().to_string().contains("--mark-file"));
+}
