@@ -82,6 +82,14 @@ impl Evidence {
         chain.has(self.mark)
     }
 
+    /// The same, but it reads the packs if need be.
+    pub async fn is_found_kept_by(&self, chain: &Chain, sources: &Sources) -> Result<bool> {
+        match self.is_kept_by(chain) {
+            Some(is_kept) => Ok(is_kept),
+            None => Ok(sources.is_on(chain, self.mark).await?),
+        }
+    }
+
     /// What is wrong with a chain that does not keep this.
     pub fn complaint(&self, chain: &Chain) -> String {
         match self.ledger {

@@ -136,11 +136,7 @@ impl Log {
         let mut reached = Vec::from_iter(known.as_deref().map(Evidence::of).into_iter().chain(self.open_evidence()));
         reached.retain(|evidence| evidence.is_reached_by(chain));
         for evidence in &reached {
-            let is_kept = match evidence.is_kept_by(chain) {
-                Some(is_kept) => is_kept,
-                None => sources.is_on(chain, evidence.mark).await?,
-            };
-            if !is_kept {
+            if !evidence.is_found_kept_by(chain, sources).await? {
                 // The known chain keeps its own evidence, and that must go out all the same.
                 let lasting = match known.filter(|known| known.head() == evidence.mark) {
                     Some(known) => Evidence::of_last_change(&known, sources).await,

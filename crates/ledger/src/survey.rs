@@ -164,7 +164,7 @@ impl Survey {
         }
     }
 
-    fn shown(&self) -> impl Iterator<Item = &Shown> {
+    pub fn shown(&self) -> impl Iterator<Item = &Shown> {
         self.archive.iter().chain(self.mirrors.values())
     }
 

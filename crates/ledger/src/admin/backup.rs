@@ -164,7 +164,8 @@ async fn settled_end(copies: &Copies, log: &Log, end: Option<Mark>) -> Result<(S
         (survey, chain) = attested(copies, log).await?;
     }
     let left_out = changed.filter(|&changed| changed > chain.position());
-    let is_current = check_is_heard(&survey, &chain).and_then(|()| match left_out {
+    let keeps_evidence = check_evidence(&survey, &chain).await;
+    let is_current = check_is_heard(&survey, &chain).and(keeps_evidence).and_then(|()| match left_out {
         Some(change) if chain.tip.needs.is_met_by(may_hold(&survey, change)) => Err(Error::Refused(
             "the backup lacks the log's last change, which only the mirrors can show to be confirmed. Name them too, with \
              --coordinators, or with --data-dir if they are stopped"
@@ -178,6 +179,17 @@ async fn settled_end(copies: &Copies, log: &Log, end: Option<Mark>) -> Result<(S
         chain = chain.packed_to(base);
     }
     Ok((survey, chain, is_current))
+}
+
+/// Fails in a halt. The backup is made all the same, since a restore may need it.
+async fn check_evidence(survey: &Survey, chain: &Chain) -> Result<()> {
+    for evidence in survey.shown().flat_map(|shown| &shown.evidence) {
+        if !evidence.is_found_kept_by(chain, &survey.sources).await? {
+            let why = evidence.complaint(chain);
+            return Err(Error::Refused(format!("the backup is not current: the ledger is halted, because {why}")));
+        }
+    }
+    Ok(())
 }
 
 fn those_that_answered(copies: &Copies, survey: &Survey) -> Copies {

@@ -274,3 +274,12 @@ async fn an_empty_mark_file_is_a_new_one_unless_the_coordinator_has_written_it()
     sleep(Duration::from_secs(30)).await;
     assert!(rig.ledger(0).bid().await.err().unwrap().to_string().contains("--mark-file"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_of_a_halted_ledger_is_made_and_not_called_current() {
+    let ((rig, ..), out) = (gone_back_with_a_mark(1).await, Arc::<Disk>::default());
+    rig.start_all();
+    assert_stays_halted(&rig, 0, 3).await;
+    assert!(refusal(admin::backup(&rig.copies(), out.clone()).await).contains("halted"));
+    assert_eq!(admin::check(out).await.unwrap().state().progress(QUEUE).last_published, 1);
+}
