@@ -283,3 +283,26 @@ async fn a_backup_of_a_halted_ledger_is_made_and_not_called_current() {
     assert!(refusal(admin::backup(&rig.copies(), out.clone()).await).contains("halted"));
     assert_eq!(admin::check(out).await.unwrap().state().progress(QUEUE).last_published, 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_backup_of_a_fast_clocks_era_halts_only_if_it_has_ids_that_were_not_skipped() {
+    for skipped in [2, 1] {
+        let (rig, _term) = Rig::led(1).await;
+        let early = rig.back_up().await;
+        rig.put_back(&[Snapshot::new(), Snapshot::new()]);
+        let term = rig.restore(&[&early], Wishes { now_ms: 9_000_000, ..wishes(0, None) }).await.unwrap();
+        prove(&term, 1..=2).await;
+        let late = rig.back_up().await;
+        rig.put_back(&[Snapshot::new(), Snapshot::new()]);
+        let term = rig.restore(&[&early], wishes(skipped, None)).await.unwrap();
+        rig.whole().await;
+        let why = refusal(admin::add_abandoned(&rig.copies(), vec![late]).await);
+        if skipped == 1 {
+            assert_stays_halted(&rig, 0, 2).await;
+        } else {
+            sleep(Duration::from_secs(30)).await;
+            prove(&term, 3..=3).await;
+            assert!(why.contains("two histories"), "{why}");
+        }
+    }
+}
