@@ -279,6 +279,17 @@ impl fmt::Display for Plan {
         for queue in &traces.changed {
             writeln!(formatter, "A change of `{queue}` or of its keys is given up.")?;
         }
+        for (&era, evidence) in &traces.evidence {
+            let Some(first) = kept.state().restores().iter().find(|restore| restore.era > era) else { continue };
+            for (queue, _) in evidence.last_ids.iter().filter(|&(queue, id)| id > first.last_ids.get(queue)) {
+                writeln!(
+                    formatter,
+                    "An earlier restore had too low an id for `{queue}`. The older proofs of the ids after {} stay lost, since \
+                     other batches may have had those ids since.",
+                    first.last_ids.get(queue)
+                )?;
+            }
+        }
         for (queue, last_id) in restore.last_ids.iter() {
             let (state, ids) =
                 (kept.state(), |ids: Vec<BatchId>| Vec::from_iter(ids.iter().map(u64::to_string)).join(", "));
@@ -300,7 +311,7 @@ impl fmt::Display for Plan {
         }
         write!(
             formatter,
-            "A lost id gets its proof back if any copy has that. Later changes of queues and keys must be repeated."
+            "A lost id gets its proof back if any copy has that, and no earlier restore had too low an id. Later changes of queues and keys must be repeated."
         )
     }
 }

@@ -306,3 +306,17 @@ async fn a_late_backup_of_a_fast_clocks_era_halts_only_if_it_has_ids_that_were_n
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a proof stays lost")]
+async fn proofs_beyond_too_low_a_last_id_return_after_the_next_restore() {
+    let (rig, _term, _, late) = restored_too_low().await;
+    refusal(admin::add_abandoned(&rig.copies(), vec![late.clone()]).await);
+    rig.stop_all();
+    let plan = admin::plan_restore(&rig.stopped_copies().await, vec![late.clone()], wishes(5, None)).await.unwrap();
+    assert!(plan.to_string().contains("ids after 3 stay lost"), "{plan}");
+    let term = rig.restore(&[&late], wishes(5, None)).await.unwrap();
+    sleep(Duration::from_secs(30)).await;
+    assert_eq!(outcome(&term.view(), 3).await, Some(Outcome::Proof(proof(3))));
+    assert!(outcome(&term.view(), 5).await == Some(Outcome::Proof(proof(5))), "known issue: a proof stays lost");
+}
