@@ -100,7 +100,10 @@ impl Evidence {
                     .into()
             }
             ledger if ledger != chain.state().ledger() => {
-                "--mark-file shows that an earlier ledger gave out ids that this one has not skipped".into()
+                "a --mark-file has shown that an earlier ledger gave out ids that this one has not skipped. If that file was \
+                 another cluster's, stop the coordinators, take it away, and delete the objects in `chain/log/evidence` in the \
+                 archive and in each --data-dir"
+                    .into()
             }
             _ if chain.label().era > self.mark.position.era => {
                 format!("the entry {} shows ids that the last restore has not skipped", self.mark)

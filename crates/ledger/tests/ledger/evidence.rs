@@ -320,3 +320,36 @@ async fn proofs_beyond_too_low_a_last_id_return_after_the_next_restore() {
     assert_eq!(outcome(&term.view(), 3).await, Some(Outcome::Proof(proof(3))));
     assert!(outcome(&term.view(), 5).await == Some(Outcome::Proof(proof(5))), "known issue: a proof stays lost");
 }
+
+/// Starts a standby once with the mark of another ledger, which has more ids.
+async fn halted_by_a_wrong_mark() -> Rig {
+    let (_, mark, _) = gone_back_with_a_mark(1).await;
+    let mut rig = Rig::stopped(3, 4);
+    admin::init(&rig.copies(), LedgerId { made_ms: 2, random: 2 }, 3, None).await.unwrap();
+    (0..2).for_each(|number| drop(rig.start(number)));
+    rig.options.mark = Some(mark);
+    rig.options.mark_name = "mark".into();
+    rig.start(2);
+    assert_stays_halted(&rig, 0, 3).await;
+    assert!(rig.halt(0).await.contains("`chain/log/evidence`"));
+    rig.stop_all();
+    rig.options.mark = None;
+    rig
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_halt_for_another_ledgers_mark_says_how_to_disown_that() {
+    let rig = halted_by_a_wrong_mark().await;
+    rig.disks().for_each(|disk| disk.edit(|all| all.retain(|name, _| !name.starts_with("chain/log/evidence/"))));
+    rig.start_all();
+    add_queue(&rig.lead(0).await, QUEUE).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: a wrong mark's halt stays")]
+async fn the_halt_for_another_ledgers_mark_ends_when_that_mark_is_taken_away() {
+    let rig = halted_by_a_wrong_mark().await;
+    rig.start_all();
+    sleep(Duration::from_secs(30)).await;
+    assert!(rig.ledger(0).health().halt.is_none(), "known issue: a wrong mark's halt stays");
+}
