@@ -983,6 +983,11 @@ components:
         batch_id:
           description: The batch's place in the order. Ids run 1, 2, 3… with no gaps.
           type: integer
+        lost_batch_id:
+          description: The id that this Idempotency-Key had until a restore lost that batch. That id may have a proof too.
+          type:
+          - integer
+          - 'null'
       required:
       - batch_id
       type: object

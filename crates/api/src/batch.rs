@@ -10,6 +10,9 @@ use crate::Stats;
 pub struct Acknowledgement {
     /// The batch's place in the order. Ids run 1, 2, 3… with no gaps.
     pub batch_id: u64,
+    /// The id that this Idempotency-Key had until a restore lost that batch. That id may have a proof too.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub lost_batch_id: Option<u64>,
 }
 
 /// A batch as the cluster reports it. Once it is published, its JSON has the fields of a receipt, among others.

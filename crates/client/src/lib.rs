@@ -171,6 +171,8 @@ impl Error {
 pub struct Submitted {
     /// The batch's place in the order.
     pub batch_id: u64,
+    /// The id that its idempotency key had until a restore lost that batch. That id may have a proof too.
+    pub lost_batch_id: Option<u64>,
     /// How often a coordinator said 429 or 503.
     pub refusals: u32,
     /// How often the batch was sent.
@@ -259,8 +261,8 @@ impl Client {
 
     async fn send_batch(&self, request: &Request) -> Result<Submitted, Error> {
         let answer = self.send_hedged(request).await?;
-        let Acknowledgement { batch_id } = serde_json::from_slice(&answer.body)?;
-        Ok(Submitted { batch_id, refusals: answer.refusals, attempts: answer.attempts })
+        let Acknowledgement { batch_id, lost_batch_id } = serde_json::from_slice(&answer.body)?;
+        Ok(Submitted { batch_id, lost_batch_id, refusals: answer.refusals, attempts: answer.attempts })
     }
 
     /// Makes a batch fail in its turn. Once this returns `Ok`, the batch has no proof and never will have.
@@ -273,7 +275,7 @@ impl Client {
             Err(error) => return Err(error),
         }
         let request = Request::post(&self.in_queue(&format!("batches/{batch_id}/cancel")), json::<Acknowledgement>);
-        self.send_expecting(&request, Acknowledgement { batch_id }).await
+        self.send_expecting(&request, Acknowledgement { batch_id, lost_batch_id: None }).await
     }
 
     /// Waits until a batch is published or failed, for as long as the cluster keeps answering. One that a restore

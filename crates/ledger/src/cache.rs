@@ -68,8 +68,13 @@ impl Cache {
         chain.base_mark().is_none_or(is_covered)
     }
 
-    /// The latest packed entry that has each subject.
-    pub async fn look_up(&self, subjects: &[Subject], sources: &Sources) -> Result<Vec<Option<Mark>>> {
+    /// The latest packed entry that has each subject, of those before a position.
+    pub async fn look_up(
+        &self,
+        subjects: &[Subject],
+        before: Option<Position>,
+        sources: &Sources,
+    ) -> Result<Vec<Option<Mark>>> {
         let (mut queues, pack_entries) = (QueueHashes::default(), sources.pack_entries);
         let keys = Vec::from_iter(subjects.iter().map(|subject| key_of(subject.into(), &encode(subject), &mut queues)));
         let rows = self.rows.lock().clone().filter(|rows| rows.last.is_some()).ok_or_else(being_built)?;
@@ -79,8 +84,9 @@ impl Cache {
                 Entry::Occupied(row) => Ok(Bytes::clone(row.get())),
                 Entry::Vacant(place) => Ok(place.insert(rows.get(&key)?).clone()),
             };
-            let places =
-                keys.iter().map(|(key, rest, length)| place_of(&mut row_at, *key, &rest[..*length], pack_entries));
+            let places = keys
+                .iter()
+                .map(|(key, rest, length)| place_of(&mut row_at, *key, &rest[..*length], before, pack_entries));
             places.collect::<Result<Vec<_>, _>>()
         });
         let (mut marks, mut index) = (Vec::new(), None::<Index>);
@@ -243,13 +249,15 @@ fn place_of(
     row_at: &mut impl FnMut(Key) -> Result<Bytes, Failure>,
     key: Key,
     rest: &[u8],
+    before: Option<Position>,
     pack_entries: u64,
 ) -> Result<Option<(Position, Mark)>, Failure> {
     let row = row_at(key)?;
     let (mut items, mut latest) = (&row[..], None);
     while !items.is_empty() {
         let ((found, position), others) = postcard::take_from_bytes::<Item>(items)?;
-        (items, latest) = (others, latest.max((found == rest).then_some(position)));
+        let counts = found == rest && before.is_none_or(|end| position < end);
+        (items, latest) = (others, latest.max(counts.then_some(position)));
     }
     let Some(position) = latest else { return Ok(None) };
     let last = decode(&row_at(key_of_pack(position.pack(pack_entries)))?);

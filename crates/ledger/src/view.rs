@@ -13,7 +13,7 @@ use tutti_records::{BatchId, Earlier, Outcome, Parts, Seed, State, Subject};
 use crate::body;
 use crate::cache::{self, Cache};
 use crate::chain::Chain;
-use crate::entry::{Mark, print_of};
+use crate::entry::{Entry, Mark, print_of};
 use crate::error::{Error, Result};
 use crate::layout::Position;
 use crate::sources::Sources;
@@ -69,30 +69,33 @@ impl View {
         Ok(earlier)
     }
 
+    /// The id that an idempotency key stood for until a restore lost that batch. It stays the same once the key has a new id.
+    pub async fn lost_id(&self, queue: &str, idempotency_key: &str) -> Result<Option<BatchId>> {
+        if self.state().restores().is_empty() {
+            return Ok(None);
+        }
+        let subject = Subject::of_key(queue, idempotency_key);
+        let earlier = self.earlier(vec![subject.clone()]).await?;
+        let Some((latest, _)) = self.state().key(&earlier, queue, idempotency_key) else {
+            return Ok(earlier.key(queue, idempotency_key).map(|(id, _)| id));
+        };
+        // Only a loss frees a key, so any other id that it has had was lost.
+        let mut before = None;
+        while let Some((mark, _)) = self.places(vec![subject.clone()], before).await?.pop_first() {
+            let edits = self.entry(mark).await?.edits();
+            let uses = edits.iter().filter(|edit| edit.subjects().contains(&subject));
+            if let Some(lost) = uses.filter_map(|edit| Some(edit.key()?.1.0)).filter(|&id| id != latest).max() {
+                return Ok(Some(lost));
+            }
+            before = Some(mark.position);
+        }
+        Ok(None)
+    }
+
     async fn look_up(&self, subjects: Vec<Subject>) -> Result<Earlier> {
-        let mut wanted = BTreeSet::from_iter(subjects);
-        let mut places = BTreeMap::<Mark, Vec<Subject>>::new();
-        let prints = wanted.iter().map(print_of).collect();
-        for entry in self.chain.entries.iter().rev().filter(|entry| entry.may_have_any(&prints)) {
-            for subject in entry.subjects().iter().filter_map(|subject| wanted.take(subject)) {
-                places.entry(entry.mark).or_default().push(subject);
-            }
-        }
-        if self.chain.base.is_some() && !wanted.is_empty() {
-            let wanted = Vec::from_iter(wanted);
-            for (mark, subject) in self.look_up_packed(&wanted).await?.into_iter().zip(wanted) {
-                if let Some(mark) = mark {
-                    places.entry(mark).or_default().push(subject);
-                }
-            }
-        }
         let mut earlier = BTreeMap::new();
-        for (mark, subjects) in places {
-            let entry = match self.chain.slot_at(mark.position).filter(|slot| slot.entry.mark == mark) {
-                Some(slot) => slot.entry,
-                None => self.reader.sources.entry(mark).await?,
-            };
-            for edit in entry.edits() {
+        for (mark, subjects) in self.places(subjects, None).await? {
+            for edit in self.entry(mark).await?.edits() {
                 let found = edit.subjects().into_iter().filter(|subject| subjects.contains(subject));
                 earlier.extend(found.map(|subject| (subject, edit.clone())));
             }
@@ -100,14 +103,43 @@ impl View {
         Ok(Earlier(earlier))
     }
 
-    async fn look_up_packed(&self, subjects: &[Subject]) -> Result<Vec<Option<Mark>>> {
+    /// The latest entry that has each subject, of those before a position.
+    async fn places(&self, subjects: Vec<Subject>, before: Option<Position>) -> Result<BTreeMap<Mark, Vec<Subject>>> {
+        let mut wanted = BTreeSet::from_iter(subjects);
+        let mut places = BTreeMap::<Mark, Vec<Subject>>::new();
+        let prints = wanted.iter().map(print_of).collect();
+        let entries = self.chain.entries.iter().rev().filter(|entry| before.is_none_or(|end| entry.position() < end));
+        for entry in entries.filter(|entry| entry.may_have_any(&prints)) {
+            for subject in entry.subjects().iter().filter_map(|subject| wanted.take(subject)) {
+                places.entry(entry.mark).or_default().push(subject);
+            }
+        }
+        if self.chain.base.is_some() && !wanted.is_empty() {
+            let wanted = Vec::from_iter(wanted);
+            for (mark, subject) in self.look_up_packed(&wanted, before).await?.into_iter().zip(wanted) {
+                if let Some(mark) = mark {
+                    places.entry(mark).or_default().push(subject);
+                }
+            }
+        }
+        Ok(places)
+    }
+
+    async fn entry(&self, mark: Mark) -> Result<Arc<Entry>> {
+        match self.chain.slot_at(mark.position).filter(|slot| slot.entry.mark == mark) {
+            Some(slot) => Ok(slot.entry),
+            None => Ok(self.reader.sources.entry(mark).await?),
+        }
+    }
+
+    async fn look_up_packed(&self, subjects: &[Subject], before: Option<Position>) -> Result<Vec<Option<Mark>>> {
         let (cache, covers) = (&self.reader.cache, |covered: &_| Cache::covers(covered, &self.chain));
         // A command's view has nobody else to fill its cache.
         if self.reader.latest.read(Option::is_none) {
             cache.catch_up(&self.chain, &self.reader.sources).await?;
         }
         timeout(CACHE_PATIENCE, cache.covered.until(covers)).await.map_err(|_| cache::being_built())?;
-        let marks = cache.look_up(subjects, &self.reader.sources).await?;
+        let marks = cache.look_up(subjects, before, &self.reader.sources).await?;
         if cache.covered.read(covers) { Ok(marks) } else { Err(cache::being_built()) }
     }
 

@@ -211,7 +211,7 @@ impl Edit {
     }
 
     /// The hash of the idempotency key that this edit saves, and the id and the request's digest that it stands for.
-    pub(crate) fn key(&self) -> Option<(Digest, (BatchId, Digest))> {
+    pub fn key(&self) -> Option<(Digest, (BatchId, Digest))> {
         match *self {
             Edit::Accept { id, batch, key: Some(hash), rewinds, .. } => {
                 Some((hash, (id, crate::request_digest(batch.digest, rewinds))))

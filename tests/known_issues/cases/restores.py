@@ -1,5 +1,6 @@
 """Restores that lack a source, or get one late."""
 
+import json
 from pathlib import Path
 
 from rig import NO_WORKERS, Cluster, fixed, need, run, until, wait_for
@@ -137,3 +138,18 @@ def a_returning_mirror_keeps_the_last_copy_of_old_outcomes(control):
         cluster.operate(f"{RESTORE} --last-id 3")
     answer, next_id = cluster.insist("GET", "/v1/batches/1"), cluster.save(body)
     return answer.body.get("proof") == proof and next_id == 4, f"batch 1 gets {answer.code}, and the next id is {next_id}"
+
+
+@fixed
+def a_lost_batch_that_is_sent_again_is_told_its_lost_id(control):
+    """It is sent twice more with its first key, once by `tutti submit`. The control has a new key, and must be told none."""
+    cluster = Cluster().start(NO_WORKERS, workers=0)
+    upload = ("POST", "/v1/batches", cluster.generate())
+    need(cluster.insist(*upload, key="first").body == {"batch_id": 1}, "the batch is not saved")
+    cluster.nodes["c0"].stop()
+    cluster.operate("restore --yes --waiting lose --last-id 1")
+    cluster.nodes["c0"].start()
+    key, expected = ("second", {"batch_id": 2}) if control else ("first", {"batch_id": 2, "lost_batch_id": 1})
+    answers = [cluster.insist(*upload, key=key).body]
+    answers.append(json.loads(run(f"tutti submit batch --idempotency-key {key} {cluster.api}").out))
+    return answers == [expected] * 2, f"sent again, it gets {answers}"

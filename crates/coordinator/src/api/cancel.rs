@@ -12,7 +12,7 @@ use crate::problem::Problem;
 
 pub(super) async fn cancel(call: Call, leader: Leading) -> Answer<Json<Acknowledgement>> {
     let id = call.batch_id()?;
-    let confirmation = Json(Acknowledgement { batch_id: id });
+    let confirmation = Json(Acknowledgement { batch_id: id, lost_batch_id: None });
     let in_doubt = Problem::new(
         StatusCode::GONE,
         format!(

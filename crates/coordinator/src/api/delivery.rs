@@ -111,6 +111,11 @@ impl Delivery<'_> {
             }
             Err(error) => return self.answered(Problem::from(error)),
         }
+        // It is read before the save, since an error afterwards would not be a true refusal.
+        let lost_id = match repeat::lost_id(&leader.term.view(), &upload.queue, &upload.terms).await {
+            Ok(lost_id) => lost_id,
+            Err(error) => return self.answered(Problem::from(error)),
+        };
         let sets = match leader.queue(&upload.queue) {
             Ok(record) => record.sets,
             Err(refusal) => return self.object(refusal.into()),
@@ -118,7 +123,7 @@ impl Delivery<'_> {
         let taking_batches = Vec::from_iter(sets.taking_batches());
         let split = self.fate.try_here(leader.term.epoch(), taking_batches.clone());
         let (ending, objection) = match leader.submit(upload.clone(), sets, split).await {
-            Ok(accepted) => return self.answered(repeat::answer(&upload.queue, accepted)),
+            Ok(accepted) => return self.answered(repeat::answer(&upload.queue, accepted, lost_id)),
             Err(NotSaved::Unsealed(problem)) => return self.answered(problem),
             Err(NotSaved::InDoubt) => return Ending::Lost,
             Err(NotSaved::Deposed) => return Ending::Undelivered,

@@ -27,6 +27,7 @@ pub(super) struct Repeat<'a> {
     queue: &'a QueueName,
     terms: &'a Terms,
     saved: Saved,
+    lost_id: Option<BatchId>,
 }
 
 enum Saved {
@@ -46,7 +47,9 @@ impl<'a> Repeat<'a> {
             by_key if !by_key.is_empty() => Some(Saved::UnderKey(by_key)),
             _ => terms.id.and_then(|id| view.state().given_id(&earlier, queue, id)).map(Saved::UnderId),
         };
-        Ok(saved.map(|saved| Repeat { view, queue, terms, saved }))
+        let Some(saved) = saved else { return Ok(None) };
+        let lost_id = lost_id(&view, queue, terms).await?;
+        Ok(Some(Repeat { view, queue, terms, saved, lost_id }))
     }
 
     /// Whether the leader may have to save something of the upload: a key that is new, or a body that is lost.
@@ -62,7 +65,7 @@ impl<'a> Repeat<'a> {
     pub fn answer(&self, digest: Digest) -> Answer<Response> {
         let accepted = self.judge(digest);
         self.terms.check_intact()?;
-        answer(self.queue, accepted)
+        answer(self.queue, accepted, self.lost_id)
     }
 
     /// As [`Repeat::answer`], once the leader has saved what the ledger lacks of the upload.
@@ -108,9 +111,18 @@ impl<'a> Repeat<'a> {
     }
 }
 
-pub(super) fn answer(queue: &str, accepted: Accepted) -> Answer<Response> {
+/// The id that the upload's idempotency key had until a restore lost that batch.
+pub(super) async fn lost_id(view: &View, queue: &str, terms: &Terms) -> Result<Option<BatchId>, Error> {
+    let mut lost = None;
+    for name in Vec::from_iter(terms.key.iter().flat_map(IdempotencyKey::stored_names)) {
+        lost = lost.max(view.lost_id(queue, &name).await?);
+    }
+    Ok(lost)
+}
+
+pub(super) fn answer(queue: &str, accepted: Accepted, lost_id: Option<BatchId>) -> Answer<Response> {
     match accepted {
-        Accepted::New(id) | Accepted::Repeat(id) => Ok(acknowledge(queue, id)),
+        Accepted::New(id) | Accepted::Repeat(id) => Ok(acknowledge(queue, id, lost_id)),
         Accepted::Conflict => {
             let detail = "this Idempotency-Key was used for another batch, or with another id or value of rewind; \
                           give each request a key of its own";
@@ -120,10 +132,12 @@ pub(super) fn answer(queue: &str, accepted: Accepted) -> Answer<Response> {
     }
 }
 
-fn acknowledge(queue: &str, id: BatchId) -> Response {
+fn acknowledge(queue: &str, id: BatchId, lost_id: Option<BatchId>) -> Response {
     let prefix = if queue == DEFAULT_QUEUE { String::new() } else { format!("/queues/{queue}") };
     let location = [(header::LOCATION, format!("/v1{prefix}/batches/{id}"))];
-    (StatusCode::ACCEPTED, location, Json(Acknowledgement { batch_id: id })).into_response()
+    // The lost id's proof may have returned during the upload, which is then a repeat of that id.
+    let lost_batch_id = lost_id.filter(|&lost| lost != id);
+    (StatusCode::ACCEPTED, location, Json(Acknowledgement { batch_id: id, lost_batch_id })).into_response()
 }
 
 pub(super) fn refusal(unmet: Unmet) -> Problem {

@@ -220,6 +220,32 @@ async fn a_lost_batch_that_is_sent_again_is_saved_and_not_acknowledged_under_its
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_key_names_its_lost_id_before_and_after_its_batch_is_sent_again() {
+    let (rig, term) = Rig::led(1).await;
+    prove(&term, 1..=1).await;
+    save(&term, "lost").await.unwrap();
+    rig.stop_all();
+    let term = rig.restore(&[], wishes(2, Some(Waiting::Lose))).await.unwrap();
+    let lost_ids = async |term: &Term| {
+        let view = term.view();
+        let of = async |key| view.lost_id(QUEUE, key).await.unwrap();
+        [of("lost").await, of("batch 1").await, of("new").await]
+    };
+    assert_eq!(lost_ids(&term).await, [Some(2), None, None]);
+    assert_eq!(save(&term, "lost").await, Ok(Accepted::New(3)));
+    assert_eq!(lost_ids(&term).await, [Some(2), None, None]);
+    publish(&term, 3).await;
+    prove(&term, 4..=30).await;
+    rig.whole().await;
+    assert!(rig.archive.names("packs/").len() > 6, "both uses of the key lie in packs");
+    assert_eq!(lost_ids(&term).await, [Some(2), None, None]);
+    save(&term, "new").await.unwrap();
+    rig.stop_all();
+    let term = rig.restore(&[], wishes(31, Some(Waiting::Lose))).await.unwrap();
+    assert_eq!(lost_ids(&term).await, [Some(2), None, Some(31)]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_client_hears_of_a_loss_whose_proof_the_restore_has() {
     let rig = Rig::stopped(3, 256);
     admin::init(&rig.copies(), LEDGER, 3, None).await.unwrap();

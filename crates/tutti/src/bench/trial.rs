@@ -124,7 +124,7 @@ impl Trial {
 impl Saved<'_> {
     /// Waits for the proof, stops the clock, and checks that the proof is valid and is this batch's.
     pub async fn finish(self, client: &Client, keys: &Keys) -> Result<Record> {
-        let Submitted { batch_id, refusals, attempts } = self.submitted;
+        let Submitted { batch_id, refusals, attempts, .. } = self.submitted;
         let outcome = client.outcome(batch_id).await?;
         let wait = self.due.elapsed();
         let started = (SystemTime::now() - wait).duration_since(SystemTime::UNIX_EPOCH)?;

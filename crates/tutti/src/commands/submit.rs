@@ -7,6 +7,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::FutureExt;
+use tutti_api::Acknowledgement;
 use tutti_circuit::batch::is_intact;
 use tutti_client::{BatchWriter, Client, Error, Rewind, State, Submitted};
 
@@ -57,7 +58,7 @@ impl Options {
         let mut note = None;
         let submitted = self.send(&client, &key, &mut note).await?;
         let key = note.as_ref().map_or(key, |note| note.key.clone());
-        let batch_id = match submitted {
+        let Submitted { batch_id, lost_batch_id, .. } = match submitted {
             Err(
                 error @ (Error::GaveUp { .. }
                 | Error::InDoubt(_)
@@ -72,10 +73,13 @@ impl Options {
                 finish(note.filter(|note| !note.is_inherited));
                 bail!(error)
             }
-            Ok(submitted) => submitted.batch_id,
+            Ok(submitted) => submitted,
         };
+        if let Some(lost) = lost_batch_id {
+            eprintln!("warning: this was batch {lost} until a restore lost it. That id may have a proof too");
+        }
         if !self.wait {
-            println!("{}", serde_json::json!({ "batch_id": batch_id }));
+            println!("{}", serde_json::to_string(&Acknowledgement { batch_id, lost_batch_id })?);
             finish(note);
             return Ok(());
         }
