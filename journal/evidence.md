@@ -25,6 +25,8 @@ One pure function, `Evidence::is_kept_by`, says whether a chain keeps it: the ch
 | Have a second restore keep a longer log whenever the first has saved no batch | Built first. A batch that had shown as lost was then proven, which an older test forbids: its client may have sent it again. So the longer log wins by itself only if nobody has led |
 | Stop a restore at any damage | Only for what a disk fails to read, since that may pass. Bytes with a wrong hash will not get better, so the plan names them |
 
+Evidence also keeps a restore from [trusting the last entry](bugs/a-restore-kept-a-loser.md) of an archive that has gone back.
+
 A restore still merges nothing. Waiting batches and settings beyond a hole are given up, and the plan names each queue whose settings or keys go back.
 
 ## The test

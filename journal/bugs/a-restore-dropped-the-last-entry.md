@@ -6,7 +6,7 @@
 
 **Cause.** A restore kept only what a later entry attested, or what most mirrors held, since any other entry may be a fork's loser.
 
-**Fix.** If no copy has a rival, a restore keeps the archive's last entry, as a takeover does. With `--waiting prove` it keeps a last proof from any copy, since the batch would get that same proof again. For any other entry that only a few mirrors have, it stops, and offers `--at` with and without that entry.
+**Fix.** If [nothing shows a rival](a-restore-kept-a-loser.md), a restore keeps the archive's last entry, as a takeover does. With `--waiting prove` it keeps a last proof from any copy, since the batch would get that same proof again. For any other entry that only a few mirrors have, it stops, and offers `--at` with and without that entry.
 
 **Cost.** A disk that turns up after the restore still does not give back a last proof that nothing attests. That proof may have lost to a cancel.
 

@@ -54,9 +54,12 @@ Each folder of [models/](models/) has no dependencies, and its `results/` has th
 Two mutants shaped the rules. If mirrors are written beside the boundary's read, resumed mirrors take an entry from a freed slot. If `Found` takes
 an unattested entry, an id can get a loser's outcome.
 
+The model's restore keeps the archive's last entry if nothing shows a rival, as the code does. The seeded part has passed with that rule, and so have two complete searches with a restore. The other results are from before that rule.
+Without the condition, [an id got two outcomes](../bugs/a-restore-kept-a-loser.md) in 32 of 30,000 runs. That remains [a limit](../limits.md#a-last-entry-whose-rival-has-left-no-trace) where the rival has left no trace.
+
 Beyond the fault model, of 30,000 hostile runs with three mirrors, so many lost an entry or answered wrongly: 8,331 if both groups forget freely;
 2,487 if the archive and one mirror forget; 65 if a mirror is resumed with its memory while [a write is paused](pauses.md); and none if a write stays
-paused across several refills, though an exhaustive search finds a way. The model leaves out time, elections, labels, the cache, `decide`, and most of rule 8.
+paused across several refills, though an exhaustive search finds a way. The model leaves out time, elections, labels, the cache, `decide`, most of rule 8, and the last proof that `--waiting prove` keeps.
 
 ## Where the code differs from the rules, or goes beyond them
 
@@ -70,7 +73,6 @@ None of these changes a modelled rule.
 | An entry holds no id of the ledger | Each does | A damaged label can then be mended from the copy alone. And a leader whose archive is swapped writes one entry before it sees the label: the other ledger takes that for a loser, and not for damage |
 | Copying moves the losers to `set-aside/` | Only what is replaced goes there, and no body does | A loser beyond its era's end harms nothing. A body must not outlive its batch |
 | A backup ends at an attested entry | It names that entry in `backup-end` | The entry that attests it may itself be unconfirmed, and so is not copied. Without the name a restore would drop the backup's last change |
-| A restore keeps the longest whole chain | It drops a last entry that nothing attests and that most mirrors lack, and skips that entry's ids | Such an entry may be a fork's loser, whose id a client knows as another batch's. One that tells clients nothing is kept, unless a confirmed entry has its slot |
 | `--waiting` is needed if a `Cancel` may be unreadable | It is needed whenever a batch waits | No copy can show that the lost entries held no `Cancel` |
 | A backup ends at an attested entry | Or at one that most mirrors hold, and so does `init --new-archive` | That is what confirmed means. A new archive otherwise lacked a killed cluster's last batch, while `status` succeeded. A cluster that was killed within 100 ms of a `Publish` could otherwise not be backed up: the attested state still waited for a body that was gone |
 | A restore keeps, or brings back, idempotency keys | A key is free while its id shows as lost | Its client is told to send the batch again, and got 202 with the lost id |

@@ -264,8 +264,10 @@ impl Reading {
             let is_rival = |other: &Mark| {
                 (other.position == position || other.position.era > position.era) && chain.has(*other) != Some(true)
             };
-            // A takeover would keep the archive's entry, and a batch that nobody cancelled would get the same proof again.
-            let is_safe = self.all.archived.contains(&entry.mark)
+            let is_lacking = |other: &Mark| other.position >= position && chain.has(*other) != Some(true);
+            // A takeover would keep the archive's entry, unless a confirmed one shows that the archive has gone back. A batch
+            // that nobody cancelled would get the same proof again.
+            let is_safe = self.all.archived.contains(&entry.mark) && !self.known_marks().any(is_lacking)
                 || is_proving && edits.iter().all(|edit| tells_nothing(edit) || edit.proof().is_some());
             if self.marks_at(position).any(is_confirmed) {
                 Verdict::Drop
@@ -279,6 +281,11 @@ impl Reading {
         };
         let unconfirmed = chain.entries.iter().rev().take_while(|entry| !is_confirmed(entry.mark));
         unconfirmed.map(verdict).max().unwrap_or(Verdict::Keep)
+    }
+
+    /// The entries that anything shows to be confirmed, though they may be in no copy.
+    fn known_marks(&self) -> impl Iterator<Item = &Mark> {
+        self.confirmed.iter().chain(self.all.evidence.iter().map(|evidence| &evidence.mark))
     }
 
     /// Whether nobody has led from this era on. No client has then heard that an id is lost, and sent its batch again.
@@ -320,8 +327,7 @@ impl Reading {
 
     /// Whether anything shows that the ledger went on in a later era than the chain's.
     pub fn shows_later_era(&self, chain: &Chain) -> bool {
-        let mut marks = self.confirmed.iter().chain(self.all.evidence.iter().map(|evidence| &evidence.mark));
-        marks.any(|mark| mark.position.era > chain.position().era)
+        self.known_marks().any(|mark| mark.position.era > chain.position().era)
     }
 }
 

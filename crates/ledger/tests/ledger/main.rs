@@ -8,6 +8,7 @@ mod evidence;
 mod forgetting;
 mod formats;
 mod link;
+mod losers;
 mod mirrors;
 mod outages;
 mod packs;
