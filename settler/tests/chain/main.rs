@@ -52,6 +52,7 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, bridge::nothing_is_confirmed_early_after_the_last_id_is_set_back);
         start(scope, rollup, stalls::a_signers_token_from_a_pipe);
         start(scope, rollup, stalls::back_to_the_first_keys_after_a_restart);
+        start(scope, rollup, stalls::a_first_verifier_that_was_deployed_long_before_its_contract_is_found);
         for node in NODES {
             start(scope, rollup, async move |rollup| abandoned::is_withdrawn(rollup, node).await);
         }

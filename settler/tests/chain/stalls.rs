@@ -3,7 +3,7 @@
 use std::fs;
 
 use alloy_consensus::Transaction;
-use alloy_primitives::U256;
+use alloy_primitives::{Address, U256};
 use serde_json::json;
 use tokio::process::Command;
 
@@ -271,4 +271,25 @@ pub async fn back_to_the_first_keys_after_a_restart(rollup: &Rollup) {
     settler.child.kill().await.unwrap();
     let _settler = stage.settler("");
     stage.chain.mine_until(stage.publish([1, 2], 0)).await;
+}
+
+/// An expected failure. The cases are one test, so this one asserts that the bug still shows.
+pub async fn a_first_verifier_that_was_deployed_long_before_its_contract_is_found(rollup: &Rollup) {
+    let mut stage = Stage::new(rollup).await;
+    let first = stage.chain.deploy(&rollup.stand_in, &word(0)[..]).await;
+    for _ in 0..16 {
+        stage.chain.as_governor(Some(Address::ZERO), Vec::new()).await;
+    }
+    stage.chain.deploy_settlement(&rollup.settlement, first, &[U256::ZERO; 2]).await;
+    stage.chain.allow(stage.chain.deploy(&rollup.stand_in, &word(7)[..]).await).await;
+    stage.publish([0, 1], 0);
+    stage.queue().outcomes[0]["key"] = json!(word(7));
+    let mut settler = stage.settler("");
+    stage.chain.mine_until(1).await;
+    settler.child.kill().await.unwrap();
+    stage.publish([1, 2], 0);
+    let settler = stage.settler("");
+    let is_stuck = || settler.log().contains("cannot settle batch 2: found no allowed verifier");
+    eventually("it has looked for the verifier", async || is_stuck() || stage.chain.pending().await > 0).await;
+    assert!(is_stuck(), "the bug is gone; delete its known issue, and have this case settle the batch");
 }

@@ -9,12 +9,14 @@ from pathlib import Path
 
 from bucket import Bucket, error
 from rig import (
+    NO_WORKERS,
     PAYMENTS,
     ROOT,
     TINY,
     Cluster,
     Process,
     attempt,
+    case,
     circom,
     copy_payments,
     fixed,
@@ -412,3 +414,23 @@ def keys_begin_no_new_chain_with_no_force_though_the_present_ones_are_gone(contr
         cluster.status()
         said.append(attempt(f"tutti keys add longer --queue chain {cluster.api}").said)
     return all("--force" in words for words in said), f"`keys add` says: {said}"
+
+
+@case
+def a_chains_first_batch_is_not_overtaken_by_its_second(control):
+    """The first is held up on its way until the second has had an answer. In the control it is not held up."""
+    first, *rest = copy_payments()
+    cluster = Cluster("--insecure-test-keys --accounts-max 1000 --rows-log2 15 --payments 2")
+    cluster.start(NO_WORKERS, workers=0)
+    bodies = []
+    for payments, flags in ([first], "--genesis accounts.json"), (rest, ""):
+        Path("payments.json").write_text(json.dumps(payments))
+        run(f"tutti payments pack --state state payments.json --out batch {flags}")
+        bodies.append(Path("batch").read_bytes())
+    if not control:
+        cluster.submit(bodies[1])
+    # While the second waits, the first gets 429 and no final answer.
+    cluster.start_worker("w0")
+    answer = cluster.submit(bodies[0])
+    need(answer.code in (202, 409), answer)
+    return answer.body.get("batch_id") == 1, f"the first batch gets {answer}"

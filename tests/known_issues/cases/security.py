@@ -9,10 +9,13 @@ from pathlib import Path
 
 from bucket import Bucket
 from rig import (
+    NO_WORKERS,
     PAYMENTS,
     TINY,
     Cluster,
+    Process,
     attempt,
+    case,
     circom,
     copy_payments,
     fixed,
@@ -183,3 +186,26 @@ def setup_publishes_no_wasm_that_it_was_not_given(control):
     setup = run("tutti setup --dir . --circuit salted.r1cs --allow-swap")
     leaks = [str(file) for file in Path("keys").rglob("*") if has_salt(file)]
     return not leaks or "wasm" in setup.said, f"these files of the public key store have the constant: {leaks}"
+
+
+@case
+def revoking_a_joined_worker_spares_one_that_has_its_label_by_another_token(control):
+    """In the control, the two workers have different labels."""
+    cluster = Cluster().start(NO_WORKERS, workers=0)
+
+    def join(folder: str, label: str) -> Process:
+        run(f"tutti credentials add-join-token --dir . > {folder}.token")
+        flags = f"--join-token-file {folder}.token --credentials credentials --coordinators {cluster.mirrors[0]}"
+        return Process(folder, f"worker --name {label} --data-dir {folder} --keys keys --memory 600 --threads 1 {flags}")
+
+    def working() -> list[str]:
+        return [name for name in cluster.worker_states() if name not in gone]
+
+    gone: list[str] = []
+    other = join("other", "elsewhere" if control else "spot")
+    gone += wait_for("the first worker", working)
+    revoked = run(f"tutti revoke {gone[0]} {cluster.api}")
+    wait_for("the revocation", lambda: "revoked" in other.said())
+    honest = join("honest", "spot")
+    wait_for("the second worker's try", lambda: "is revoked" in honest.said() or working())
+    return "is revoked" not in honest.said(), f"{revoked.said} The second worker says: {honest.said().splitlines()[-1:]}"

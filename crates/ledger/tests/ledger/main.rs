@@ -10,6 +10,7 @@ mod formats;
 mod link;
 mod losers;
 mod mirrors;
+mod open_bugs;
 mod outages;
 mod packs;
 mod pauses;

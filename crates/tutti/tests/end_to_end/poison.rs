@@ -165,6 +165,15 @@ async fn a_batch_that_aborts_on_every_slice_waits_for_its_cancel_if_no_example_c
     cluster.prove(2).await;
 }
 
+/// `tutti setup` now refuses such a circuit, but a coordinator takes keys that were made for one earlier.
+#[tokio::test]
+#[should_panic(expected = "known issue: a crashing batch holds its queue")]
+async fn a_batch_that_aborts_on_every_slice_fails_under_earlier_keys_whose_example_fails() {
+    let cluster = start_without_example(&format!("{TINY} --workers 1")).await;
+    let id = cluster.submit_poisoned(1, Poison::Abort, u8::MAX).await;
+    assert!(fails_with_no_other_batch(&cluster, id).await, "known issue: a crashing batch holds its queue");
+}
+
 /// Waits until a batch has failed, or the status asks for a control, and says whether it has failed.
 async fn fails_with_no_other_batch(cluster: &Cluster, id: u64) -> bool {
     let has_failed = async || matches!(cluster.client.batch(id).await.unwrap().state, State::Failed { .. });

@@ -207,3 +207,31 @@ pub fn a_reorg_costs_nothing_before_finality_and_only_the_changed_request_after(
     chain.settle(&folder, 4).unwrap();
     eventually("the sequencer has seen that", || api.get("status")["settled_block"] == 4);
 }
+
+/// The contract does not take the second keys yet. Block 2's proof shows that the sequencer has gone on under the first.
+pub fn a_block_is_proven_again_when_a_change_of_keys_within_the_notice_is_called_off() {
+    const CIRCUIT: &str = "--circuit rollup --curve bls12-381";
+    let rollup = Rollup::start(&format!("{CIRCUIT} --payments 2 --coordinator-flag=--workers-needed=0"));
+    let (chain, folder) = (Chain::start(rollup.dir.path()), rollup.dir.path().join("rollup"));
+    let operate = |args: &str| succeeds(tutti(rollup.dir.path(), args));
+    operate(&format!("setup --keys keys/v2 {CIRCUIT} --payments 3 --rows-log2 15 --insecure-test-keys"));
+    operate("keys add v2 --force");
+    operate("keys switch v2");
+    let flags = format!("--rpc {} --contract {} --listen 127.0.0.1:0 --cadence 3600", chain.api.url, chain.contract);
+    let keys = format!("{KEY} --key keys/v2/verifying-key.hex --capacity 2");
+    let Serving { process: _process, api } = Serving::start(rollup.run_until(u64::MAX, &format!("{keys} {flags}")));
+    let prove = |block: u64| {
+        chain.finalize();
+        eventually("the request is served", || api.get("status")["requests"] == block);
+        let payment = signed_for(domain_of(31337, chain.contract.into()), draft(1, 0, 1, block as u32 - 1));
+        assert_eq!(api.takes(&payment), block);
+        eventually("the block is proven", || rollup.receipt(block).try_exists().unwrap());
+    };
+    chain.pay(signUpCall { key: request(Kind::SignUp, 1, 0).key.to_string().parse().unwrap() }, 1000);
+    prove(1);
+    chain.settle(&folder, 1).unwrap_err();
+    operate("keys switch first");
+    chain.pay(depositCall { index: 1 }, 1000);
+    prove(2);
+    assert!(chain.settle(&folder, 1).is_ok(), "known issue: the block keeps a proof that the contract refuses");
+}

@@ -119,3 +119,20 @@ pub fn a_smaller_capacity_limits_only_new_blocks() {
     let (_process, says) = sandbox.start_logged("--capacity 1");
     says("saved block=2");
 }
+
+pub fn zeros_over_the_last_acknowledged_line_stop_it_or_lose_nothing() {
+    let sandbox = Sandbox::new(100, 1);
+    let Serving { process, api } = sandbox.serve("");
+    [0, 1].into_iter().for_each(|nonce| _ = api.takes(&payment(1, 0, 1, nonce)));
+    let balance = api.balance(1);
+    drop(process);
+    let mut bytes = fs::read(sandbox.path("blocks/1.open")).unwrap();
+    let end = bytes.len();
+    bytes[end - 9..].fill(0);
+    fs::write(sandbox.path("blocks/1.open"), bytes).unwrap();
+    let mut process = Running(sandbox.run("").stdout(Stdio::piped()).spawn().unwrap());
+    if let Some(line) = BufReader::new(process.0.stdout.take().unwrap()).lines().next() {
+        let api = Api { url: line.unwrap().strip_prefix("Listening on ").unwrap().into(), http: stand_ins::http() };
+        assert_eq!(api.balance(1), balance, "known issue: an acknowledged payment is dropped");
+    }
+}

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::{LazyLock, MutexGuard};
 
-use libtest_mimic::Trial;
+use libtest_mimic::{Failed, Trial};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::runtime::Runtime;
@@ -52,12 +52,24 @@ pub fn trials() -> impl Iterator<Item = Trial> {
         routes::requests_wait_for_finality_or_a_day_and_for_nothing_else,
         routes::sizes_rates_and_the_backlog_have_limits,
     ];
-    tests.into_iter().map(|(name, test)| {
+    let known_issues = named![
+        chain::a_block_is_proven_again_when_a_change_of_keys_within_the_notice_is_called_off,
+        damage::zeros_over_the_last_acknowledged_line_stop_it_or_lose_nothing,
+    ];
+    let passing = tests.into_iter().map(|(name, test)| {
         Trial::test(name, move || {
             test();
             Ok(())
         })
-    })
+    });
+    passing.chain(known_issues.into_iter().map(|(name, test)| Trial::test(name, move || expect_failure(test))))
+}
+
+/// What `#[should_panic]` is to an ordinary test.
+fn expect_failure(test: fn()) -> Result<(), Failed> {
+    let panic = std::panic::catch_unwind(test).err().ok_or("the bug is gone; delete its known issue")?;
+    let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+    message.filter(|it| it.contains("known issue: ")).map(drop).ok_or("it has failed for another reason".into())
 }
 
 fn secret(account: u32) -> Secret {
