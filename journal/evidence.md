@@ -23,6 +23,7 @@ One pure function, `Evidence::is_kept_by`, says whether a chain keeps it: the ch
 | Salvage any proof that verifies, attested or not | Rejected. Such a proof may have lost its slot to a cancel, and the model refuses it (`FoundTakesUnproven`). A restore keeps it if the operator says that nobody cancelled |
 | Count every unattested id of a closed era as evidence | Rejected for the archive. A leader that a restore deposes can fill one more slot there, so a restore beside a running cluster would halt it. A mirror takes no such entry, so there it counts |
 | Have a second restore keep a longer log whenever the first has saved no batch | Built first. A batch that had shown as lost was then proven, which an older test forbids: its client may have sent it again. So the longer log wins by itself only if nobody has led |
+| Store the last entry of each rival history, and halt at any abandoned id beyond the restore's | Built first. It [halted right copies](bugs/right-copies-did-not-end-a-halt.md) for a history that had served nobody, and [stopped upgraded ledgers](bugs/upgrade-stopped-restored-ledgers.md) that had long passed those ids |
 | Stop a restore at any damage | Only for what a disk fails to read, since that may pass. Bytes with a wrong hash will not get better, so the plan names them |
 
 Evidence also keeps a restore from [trusting the last entry](bugs/a-restore-kept-a-loser.md) of an archive that has gone back.
