@@ -4,12 +4,13 @@
 //     key-N.json          that key's x, from before its sign-up is sent, and the index and the block in which it was found
 //     account-I.json      the nonce after the last operation that the sequencer took and the user was told of
 //     transaction.json    the last transaction, from before it is sent
+//     stopped-H.json      a paying transaction of a stopped command that others have followed, by its call's hash
 //
 // The files of JSON have a checksum, unless they are older than that rule.
 
 import { readdir, rm, stat } from "node:fs/promises";
 import { join, resolve } from "node:path";
-import { type Address, toHex } from "viem";
+import { type Address, concat, keccak256, toHex } from "viem";
 import { z } from "zod";
 
 import { createFile, ifAbsent, makeFolder, PRIVATE, readIfPresent, readSecret, replaceFile } from "./files.js";
@@ -39,6 +40,11 @@ const SENT = z.strictObject({
   outcome: z.enum(["made", "not known to be made"]).optional(),
 });
 export type Sent = z.infer<typeof SENT>;
+type Call = Pick<Sent, "data" | "value">;
+
+function asideName({ data, value }: Call): string {
+  return `stopped-${keccak256(concat([toHex(value, { size: 32 }), data])).slice(2, 18)}.json`;
+}
 
 export class Folder {
   private readonly path: string;
@@ -97,6 +103,19 @@ export class Folder {
 
   saveSent(sent: Sent): Promise<void> {
     return this.save("transaction.json", sent);
+  }
+
+  setAsideFor(call: Call): Promise<Sent | undefined> {
+    return this.read(asideName(call), SENT);
+  }
+
+  setAside(sent: Sent): Promise<void> {
+    return this.save(asideName(sent), sent);
+  }
+
+  /** A file that stays only has a later run refused. */
+  forgetSetAside(call: Call): Promise<void> {
+    return rm(join(this.path, asideName(call)), { force: true }).catch(() => {});
   }
 
   private secretFile(keyNumber: number): string {

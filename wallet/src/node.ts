@@ -44,6 +44,8 @@ export class Node {
   readonly once: PublicClient;
   /** The chain is known to have reached these blocks. */
   readonly reached = { latest: 0n, finalized: 0n };
+  /** The node has answered a call that names no contract, which some nodes refuse. */
+  joinsCalls = false;
   private readonly toldAt = new Map<string, number>();
 
   constructor(url: URL) {

@@ -16,6 +16,7 @@ import { Problem } from "./problem.js";
 
 /** The answer of a call that deploys nothing may have 24 KiB, and an entry of the queue takes 224 bytes of that. */
 export const ENTRIES_PER_CALL = 100;
+const CALLS_AT_ONCE = 8;
 
 type View = ContractFunctionName<typeof ABI, "view">;
 type Value<Name extends View> = ContractFunctionReturnType<typeof ABI, "view", Name>;
@@ -128,15 +129,31 @@ export class State {
     first: number,
     end: number,
   ): AsyncGenerator<[number, Value<Name>]> {
-    for (let start = first; start < end; start += ENTRIES_PER_CALL) {
-      const places = Array.from({ length: Math.min(ENTRIES_PER_CALL, end - start) }, (_, offset) => start + offset);
-      const contracts = places.map((place) => ({ abi: ABI, address: this.address, functionName, args: [place] }));
-      const together = { contracts, deployless: true, allowFailure: false, batchSize: 0, ...this.at };
-      // A node may refuse a call that names no contract.
-      const values = (await this.node.once.multicall(together as never).catch(() => [])) as Value<Name>[];
-      for (const place of places) {
-        yield [place, values[place - start] ?? (await this.get(functionName, ...([place] as never as [])))];
+    for (let start = first; start < end;) {
+      const pages = [];
+      for (; start < end && pages.length < (this.node.joinsCalls ? CALLS_AT_ONCE : 1); start += ENTRIES_PER_CALL) {
+        const places = Array.from({ length: Math.min(ENTRIES_PER_CALL, end - start) }, (_, offset) => start + offset);
+        pages.push(this.together(functionName, places).then((values) => ({ places, values })));
+      }
+      for (const { places, values } of await Promise.all(pages)) {
+        for (const [offset, place] of places.entries()) {
+          yield [place, values[offset] ?? (await this.get(functionName, ...([place] as never as [])))];
+        }
       }
     }
+  }
+
+  /** Reads these entries in one call. Gives none if the node keeps failing that. */
+  private async together<Name extends "keys" | "queue">(functionName: Name, places: number[]): Promise<Value<Name>[]> {
+    const { node } = this;
+    const contracts = places.map((place) => ({ abi: ABI, address: this.address, functionName, args: [place] }));
+    const call = { contracts, deployless: true, allowFailure: false, batchSize: 0, ...this.at };
+    for (const client of node.joinsCalls ? [node.client] : [node.once, node.once]) {
+      const values = await client.multicall(call as never).catch(() => undefined);
+      if (!values) continue;
+      node.joinsCalls = true;
+      return values as Value<Name>[];
+    }
+    return [];
   }
 }

@@ -13,6 +13,7 @@ import {
 
 import { ABI } from "./abi.js";
 import type { Sent } from "./folder.js";
+import { ether } from "./input.js";
 import { refusalIn, Unanswered } from "./node.js";
 import { Problem, tell } from "./problem.js";
 import type { State } from "./rollup.js";
@@ -23,6 +24,8 @@ import type { Wallet } from "./wallet.js";
 const GAS_SPREAD = 10_000;
 /** An earlier run's transaction is sought block by block, and not further back than this. */
 const SEARCH_BLOCKS_MAX = 1000n;
+const GWEI = 10n ** 9n;
+const NOTHING_SENT = "this run has sent nothing. See `tutti-wallet balance`, and run it again only if you want another";
 
 export type Call = Omit<ContractFunctionParameters<typeof ABI, "payable" | "nonpayable">, "abi" | "address"> & {
   gwei?: bigint;
@@ -41,6 +44,8 @@ export interface Steps<Name extends EventName> {
   report(event: Event<Name>): void;
   /** With this, the transaction is followed through reorgs until this holds. */
   until?: ((state: State, event: Event<Name>) => Promise<boolean>) | undefined;
+  /** Prints the command's result, if `report` has not. A run that is stopped before this counts as unfinished. */
+  finish?(event: Event<Name>): Promise<void> | void;
 }
 
 export async function send<Name extends EventName>(
@@ -50,8 +55,10 @@ export async function send<Name extends EventName>(
 ): Promise<Event<Name>> {
   const { rollup, owner, folder } = wallet;
   const data = encodeFunctionData({ ...call, abi: ABI } as never);
-  const value = (call.gwei ?? 0n) * 10n ** 9n;
-  const kept = await finishEarlier(wallet, data, value);
+  const value = (call.gwei ?? 0n) * GWEI;
+  const kept = await finishEarlier(wallet, data, value, steps.until !== undefined);
+  if (kept instanceof Transaction) return follow(wallet, kept, steps);
+  await refuseIfSetAside(wallet, { data, value });
   const terms = await rehearse(wallet, call, value, steps.check);
   // A block has used that nonce between the two readings.
   if (kept && terms.nonce > kept.nonce) return send(wallet, call, steps);
@@ -59,31 +66,64 @@ export async function send<Name extends EventName>(
   const { hashes, after } = kept?.nonce === terms.nonce ? kept : { hashes: [], after: terms.after };
   const transaction = new Transaction(rollup, owner, folder, { ...terms, data, value, hashes, after });
   await transaction.start();
+  return follow(wallet, transaction, steps);
+}
 
-  let isReported = false;
-  return rollup.watch(async (state) => {
-    const receipt = await transaction.look(state).catch(async (error: unknown) => {
-      if (error instanceof Problem) await transaction.close(false);
+async function follow<Name extends EventName>(
+  { rollup, folder }: Wallet,
+  transaction: Transaction,
+  steps: Steps<Name>,
+): Promise<Event<Name>> {
+  let [isMade, isReported] = [false, false];
+  const close = async () => {
+    await transaction.close(isMade);
+    await folder.forgetSetAside(transaction.sent);
+  };
+  const event = await rollup
+    .watch(async (state) => {
+      isMade = false;
+      const receipt = await transaction.look(state);
+      if (!receipt) return undefined;
+      isMade = true;
+      const logs = receipt.logs.filter(({ address }) => isAddressEqual(address, rollup.address));
+      const [event] = parseEventLogs({ abi: ABI, eventName: steps.event, logs }) as Event<Name>[];
+      if (!event) throw new Unanswered("omits a receipt's events");
+      if (!isReported) steps.report(event);
+      isReported = true;
+      return !steps.until || (await steps.until(state, event)) ? event : undefined;
+    })
+    .catch(async (error: unknown) => {
+      if (error instanceof Problem) await close();
       throw error;
     });
-    if (!receipt) return undefined;
-    const logs = receipt.logs.filter(({ address }) => isAddressEqual(address, rollup.address));
-    const [event] = parseEventLogs({ abi: ABI, eventName: steps.event, logs }) as Event<Name>[];
-    if (!event) throw new Unanswered("omits a receipt's events");
-    if (!isReported) {
-      isReported = true;
-      steps.report(event);
-      await transaction.close(true);
-    }
-    return !steps.until || (await steps.until(state, event)) ? event : undefined;
-  });
+  await steps.finish?.(event);
+  await close();
+  return event;
+}
+
+/** Refuses, once, a call whose stopped run other commands have followed. */
+async function refuseIfSetAside({ folder }: Wallet, call: Pick<Sent, "data" | "value">): Promise<void> {
+  const earlier = call.value > 0n && (await folder.setAsideFor(call));
+  if (!earlier) return;
+  tell(`The transaction ${nameOf(earlier)}, of an earlier run of this command, may have taken effect.`);
+  await folder.forgetSetAside(call);
+  throw new Problem(NOTHING_SENT);
+}
+
+function nameOf({ hashes, nonce }: Sent): string {
+  return hashes.at(-1) ?? `with nonce ${nonce}`;
 }
 
 /**
- * Deals with a transaction whose outcome no run has told. If that is of this very call and no node has it, this gives it,
- * since it may yet be taken in the new one's place.
+ * Deals with a transaction whose outcome no run has told. If that is of this very call and no node has it, this gives its
+ * note, since it may yet be taken in the new one's place. If a block has it and the command waits, this gives it to follow.
  */
-async function finishEarlier(wallet: Wallet, data: Hex, value: bigint): Promise<Sent | undefined> {
+async function finishEarlier(
+  wallet: Wallet,
+  data: Hex,
+  value: bigint,
+  isWaiting: boolean,
+): Promise<Sent | Transaction | undefined> {
   const { rollup, owner, folder } = wallet;
   const earlier = await folder.sent();
   if (!earlier) return undefined;
@@ -92,7 +132,7 @@ async function finishEarlier(wallet: Wallet, data: Hex, value: bigint): Promise<
     nonce: await state.nonceOf(owner.address),
     block: state.block.number,
   }));
-  const name = earlier.hashes.at(-1) ?? `with nonce ${earlier.nonce}`;
+  const name = nameOf(earlier);
   if (earlier.outcome) {
     if (earlier.outcome === "made" && nonce <= earlier.nonce)
       tell(`A reorg has undone the earlier transaction ${name}.`);
@@ -100,13 +140,19 @@ async function finishEarlier(wallet: Wallet, data: Hex, value: bigint): Promise<
   }
 
   const isSame = earlier.data === data && earlier.value === value;
+  if (isSame) await folder.forgetSetAside(earlier);
+  else if (earlier.value > 0n) {
+    tell(`An unfinished command has left the transaction ${name}, which may have paid ${ether(earlier.value / GWEI)}.`);
+    // A full disk must not stand in the way of an exit.
+    await folder.setAside(earlier).catch(({ code }: NodeJS.ErrnoException) => {
+      tell(`Cannot note that in --dir: ${code}.`);
+    });
+  }
   const transaction = new Transaction(rollup, owner, folder, earlier);
   const refuse = async (outcome: string, isMade: boolean) => {
     tell(`The transaction ${name}, of an earlier run of this command, ${outcome}.`);
     await transaction.close(isMade);
-    throw new Problem(
-      "this run has sent nothing. See `tutti-wallet balance`, and run it again only if you want another",
-    );
+    throw new Problem(NOTHING_SENT);
   };
   if (nonce > earlier.nonce) {
     // Only a call that pays does harm if it is repeated.
@@ -123,7 +169,12 @@ async function finishEarlier(wallet: Wallet, data: Hex, value: bigint): Promise<
     .catch(async (error: Error) => {
       await transaction.close(false);
       if (!(error instanceof Failed)) throw error;
+      await folder.forgetSetAside(earlier);
     });
+  if (receipt && isSame && isWaiting) {
+    tell("It took effect, so this run sends nothing, and goes on waiting for that request.");
+    return transaction;
+  }
   if (receipt && isSame) await refuse("took effect", true);
   tell(receipt ? "It took effect." : "It can no longer take effect.");
   if (receipt) await transaction.close(true);

@@ -32,7 +32,7 @@ export class Transaction {
     private readonly rollup: Rollup,
     private readonly owner: Owner,
     private readonly folder: Folder,
-    private sent: Sent,
+    public sent: Sent,
   ) {
     this.node = rollup.node;
   }

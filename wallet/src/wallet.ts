@@ -6,10 +6,11 @@ import type { Folder, Note } from "./folder.js";
 import { deriveKeys, GuessableSignature, type Key, secretOf } from "./keys.js";
 import type { Owner } from "./owner.js";
 import { Problem, tell } from "./problem.js";
-import type { Rollup, State } from "./rollup.js";
+import { ENTRIES_PER_CALL, type Rollup, type State } from "./rollup.js";
 
 /** The key to sign up with, and all that an account of this key number may have. */
 type Keys = { usual: Key; all: Key[] };
+export type Found = { x: bigint; index: number };
 
 export class Wallet {
   private known: Keys | undefined;
@@ -57,11 +58,11 @@ export class Wallet {
     }
     const note = await this.folder.note(keyNumber);
     rollup.node.demand("latest", note?.seen ?? 0n);
-    let found = note && (await rollup.read((state) => this.find(state, [note.x], note.index)));
+    let found = note && (await this.findNoted(note));
     if (!found) {
-      const xs = (await this.keys()).all.map(({ x }) => x);
+      const find = await this.search((await this.keys()).all.map(({ x }) => x));
       found = await rollup.read(async (state) => {
-        const found = await this.find(state, xs);
+        const found = await find(state);
         if (found) return found;
         throw new Problem(
           `${owner.address} has no account with key number ${keyNumber} ${state}. ` +
@@ -73,21 +74,51 @@ export class Wallet {
     return found.index;
   }
 
+  /** A reorg can move a sign-up to another index than the note's. */
+  async findNoted({ x, index }: Note): Promise<Found | undefined> {
+    const { rollup } = this;
+    if (index !== undefined) {
+      const isThere = async (state: State) => (await this.owns(state, index)) && (await state.get("keys", index)) === x;
+      if (await rollup.read(isThere)) return { x, index };
+    }
+    return rollup.read(await this.search([x]));
+  }
+
   /**
-   * The owner's account with the first of these keys that has one. A reorg can move a sign-up to another index, and anyone
-   * can sign up with a key that they have seen.
+   * Gives a reading of the owner's account with the first of these keys that has one. Anyone can sign up with a key that
+   * they have seen. Finalized accounts never change, so they are read here, once, over as many blocks as that takes.
    */
-  async find(state: State, xs: bigint[], lastSeen?: number): Promise<{ x: bigint; index: number } | undefined> {
-    if (lastSeen !== undefined && (await this.owns(state, lastSeen))) {
-      const x = await state.get("keys", lastSeen);
-      if (xs.includes(x)) return { x, index: lastSeen };
-    }
-    const owned = [];
-    for await (const [index, x] of state.entries("keys", 1, await state.get("accountCount"))) {
-      if (xs.includes(x) && (await this.owns(state, index))) owned.push({ x, index });
-      if (owned.at(-1)?.x === xs[0]) break;
-    }
-    return owned.sort((one, other) => xs.indexOf(one.x) - xs.indexOf(other.x))[0];
+  async search(xs: bigint[]): Promise<(state: State) => Promise<Found | undefined>> {
+    const { rollup } = this;
+    const scan = async (state: State, place: { next: number; owned: Found[] }) => {
+      const isOver = () => place.owned.at(-1)?.x === xs[0];
+      if (isOver()) return;
+      for await (const [index, x] of state.entries("keys", place.next, await state.get("accountCount"))) {
+        if (xs.includes(x) && (await this.owns(state, index))) place.owned.push({ x, index });
+        place.next = index + 1;
+        if (isOver()) return;
+      }
+    };
+    const final = { next: 1, owned: [] as Found[] };
+    const advance = async (state: State) => {
+      const from = final.next;
+      rollup.node.demand("latest", state.block.number);
+      try {
+        if (await state.isDeployed()) await scan(state, final);
+        return true;
+      } catch (error) {
+        // Only a reading that gets nowhere uses up the wallet's patience.
+        if (final.next === from) throw error;
+        return false;
+      }
+    };
+    let isRead = (await rollup.read((state) => state.get("accountCount"))) <= ENTRIES_PER_CALL;
+    while (!isRead) isRead = await rollup.read(advance, "finalized");
+    return async (state) => {
+      const place = structuredClone(final);
+      await scan(state, place);
+      return place.owned.sort((one, other) => xs.indexOf(one.x) - xs.indexOf(other.x))[0];
+    };
   }
 
   /** The account can be found again without this. */

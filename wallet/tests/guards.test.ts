@@ -5,7 +5,16 @@ import { readFileSync, renameSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { describe, it } from "node:test";
 import { secp256k1 } from "@noble/curves/secp256k1.js";
-import { type Hex, hashTypedData, hexToBytes, parseEther, parseGwei, toHex, zeroAddress } from "viem";
+import {
+  encodeFunctionData,
+  type Hex,
+  hashTypedData,
+  hexToBytes,
+  parseEther,
+  parseGwei,
+  toHex,
+  zeroAddress,
+} from "viem";
 
 import { SIGN_UP_FEE_GWEI } from "../devnet/operator.js";
 import { ABI } from "../src/abi.js";
@@ -125,6 +134,30 @@ describe("the wallet", { concurrency: true }, () => {
     assert.match(await elsewhere.succeeds("tutti-wallet deposit 0.3"), / to 3:/);
     await elsewhere.fails("tutti-wallet withdraw 0.1 --account 2", /key number 1 is not the key of account 2/);
     assert.equal(await client.getBalance({ address: contract.address }), parseEther("0.6") + 3n * SIGN_UP_FEE);
+  });
+
+  it("reads more accounts than a node answers for in one block, and each only once", PATIENT, async (test) => {
+    const { client, contract, node, alice, as } = await stage(test);
+    const [count, callsPerBlock] = [2000, 12];
+    const countCall = encodeFunctionData({ abi: ABI, functionName: "accountCount" });
+    const calls = new Map<string, number>();
+    let [pages, singles] = [0, 0];
+    node.answer = async ({ method, params }) => {
+      if (method !== "eth_call") return undefined;
+      const [{ to, data }, at] = params as [{ to?: Hex; data: Hex }, object];
+      const block = JSON.stringify(at);
+      if ((calls.get(block) ?? 0) >= callsPerBlock) return { error: { code: -32000, message: "missing trie node" } };
+      if (data === countCall) return { result: toHex(count, { size: 32 }) };
+      if (to) return void singles++;
+      if (++pages % 7 === 0) return { error: { code: 429, message: "too many requests" } };
+      calls.set(block, (calls.get(block) ?? 0) + 1);
+      return undefined;
+    };
+    await until(async () => (await client.getCode({ address: contract.address, blockTag: "finalized" })) !== undefined);
+    assert.equal(await as("alice").succeeds("tutti-wallet sign-up 1"), `1:${alice.address}`);
+    assert.ok(pages < 60 && singles < 100, `${pages} pages and ${singles} other calls`);
+    await until(async () => (await contract.read.tail({ blockTag: "finalized" })) === 1n);
+    await as("alice").fails("tutti-wallet sign-up 1 --dir elsewhere", /signed up already, as 1:/);
   });
 
   it("has gas to spare, for a queue that others have made dearer since the estimate", PATIENT, async (test) => {

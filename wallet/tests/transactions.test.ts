@@ -118,6 +118,28 @@ describe("a transaction", { concurrency: true }, () => {
     assert.deepEqual(await deposits(), [2, 2, 3]);
   });
 
+  it("is made once if its wait is stopped, whatever is run next", PATIENT, async (test) => {
+    const { programs, client, shell, deposits } = await signedUp(test);
+    const stopWaiting = async (amount: number, log: string) => {
+      const stop = new AbortController();
+      const waiting = shell.run(`tutti-wallet deposit ${amount} --wait 2> ${log}.log`, stop.signal);
+      await until(async () => /is queued|error/.test(await shell.succeeds(`cat ${log}.log || true`)));
+      // The run has then gone on to its next block.
+      const block = await client.getBlockNumber({ cacheTime: 0 });
+      await until(async () => (await client.getBlockNumber({ cacheTime: 0 })) > block + 1n);
+      stop.abort();
+      await waiting;
+      return programs.log(log);
+    };
+    await stopWaiting(5, "first");
+    assert.match(await stopWaiting(5, "second"), /this run sends nothing, and goes on waiting/);
+    assert.match(await shell.succeeds("tutti-wallet deposit 1 2>&1"), /may have paid 5 ether/);
+    await shell.fails("tutti-wallet deposit 5", /of an earlier run of this command, may have taken effect/);
+    assert.deepEqual(await deposits(), [5, 1]);
+    await shell.succeeds("tutti-wallet deposit 5");
+    assert.deepEqual(await deposits(), [5, 1, 5]);
+  });
+
   it("follows fees that have left it behind", PATIENT, async (test) => {
     const { node, shell, sent, deposits } = await signedUp(test);
     const goingTip = parseGwei("30");

@@ -9,12 +9,11 @@ import { Denied } from "../owner.js";
 import { Problem, tell } from "../problem.js";
 import type { State } from "../rollup.js";
 import { type Call, type Steps, send } from "../sending.js";
-import type { Wallet } from "../wallet.js";
+import type { Found, Wallet } from "../wallet.js";
 
 export async function signUp(wallet: Wallet, amount: bigint, wait: boolean): Promise<void> {
   const { rollup, folder, keyNumber } = wallet;
-  const refuseIfFound = async (state: State, xs: bigint[], lastSeen?: number) => {
-    const found = await wallet.find(state, xs, lastSeen);
+  const refuseIfFound = async (found: Found | undefined) => {
     if (!found) return;
     await wallet.remember(found);
     throw new Problem(
@@ -23,37 +22,43 @@ export async function signUp(wallet: Wallet, amount: bigint, wait: boolean): Pro
     );
   };
   const note = await folder.note(keyNumber);
-  if (note) await rollup.read((state) => refuseIfFound(state, [note.x], note.index));
+  if (note) await refuseIfFound(await wallet.findNoted(note));
   const { usual, all } = await wallet.lastingKeys();
   const { x } = usual;
   const xs = [...all, ...(note ? [note] : [])].map((key) => key.x);
+  const find = await wallet.search(xs);
   const fee = await rollup.read((state) => state.get("signUpFee"));
-  const { index } = await request(wallet, { functionName: "signUp", args: [x], gwei: amount + fee }, wait, {
-    check: (state) => refuseIfFound(state, xs),
+  await request(wallet, { functionName: "signUp", args: [x], gwei: amount + fee }, wait, {
+    check: async (state) => refuseIfFound(await find(state)),
     async prepare() {
       await folder.saveNote(keyNumber, { x });
       tell(`Signing up with ${ether(amount)}, and a fee of ${ether(fee)}.`);
+    },
+    async finish(index) {
+      await wallet.remember({ x, index });
+      console.log(wallet.recipient(index));
     },
   }).catch(async (error: unknown) => {
     // The note would make this key number the default.
     if (error instanceof Denied && !note) await folder.forgetNote(keyNumber);
     throw error;
   });
-  await wallet.remember({ x, index });
-  console.log(wallet.recipient(index));
 }
 
 export async function deposit(wallet: Wallet, amount: bigint, wait: boolean): Promise<void> {
   if (amount === 0n) throw new Problem("a deposit of nothing would only cost gas");
   const index = await wallet.account();
-  await request(wallet, { functionName: "deposit", args: [index], gwei: amount }, wait);
-  console.log(`Deposited ${ether(amount)} to ${wallet.recipient(index)}.`);
+  await request(wallet, { functionName: "deposit", args: [index], gwei: amount }, wait, {
+    finish: () => console.log(`Deposited ${ether(amount)} to ${wallet.recipient(index)}.`),
+  });
 }
 
 export async function exit(wallet: Wallet, wait: boolean): Promise<void> {
   const index = await wallet.account();
-  await request(wallet, { functionName: "requestExit", args: [index] }, wait);
-  console.log(`Asked for the whole balance of ${wallet.recipient(index)}. Once that is served, claim it.`);
+  await request(wallet, { functionName: "requestExit", args: [index] }, wait, {
+    finish: () =>
+      console.log(`Asked for the whole balance of ${wallet.recipient(index)}. Once that is served, claim it.`),
+  });
 }
 
 export async function claim(wallet: Wallet, to: Address | undefined, wait: boolean): Promise<void> {
@@ -75,25 +80,27 @@ export async function claim(wallet: Wallet, to: Address | undefined, wait: boole
   });
 }
 
-/** Gives the request's record. Until a batch has served that, a reorg may change it. */
+/** `finish` is given the request's account. Until a batch has served the request, a reorg may change that. */
 async function request(
   wallet: Wallet,
   call: Call,
   wait: boolean,
-  first?: Pick<Steps<"Requested">, "check" | "prepare">,
-) {
+  own: Pick<Steps<"Requested">, "check" | "prepare"> & { finish(index: number): Promise<void> | void },
+): Promise<void> {
   const isServed = async (state: State, { args }: { args: { number: bigint } }) => {
     if (args.number < (await state.get("head"))) return true;
     if (await state.get("frozen")) throw new Problem(`no batch served the request, and ${REFUSALS.Frozen}`);
     return false;
   };
-  const { args } = await send(wallet, call, {
-    ...first,
+  await send(wallet, call, {
+    ...own,
     event: "Requested",
     report: () =>
       tell("The request is queued. The sequencer takes it once its block is final, in about a quarter of an hour."),
     until: wait ? isServed : undefined,
+    finish({ args }) {
+      if (wait) tell("A batch has served it.");
+      return own.finish(readRecord(args.record).index);
+    },
   });
-  if (wait) tell("A batch has served it.");
-  return readRecord(args.record);
 }

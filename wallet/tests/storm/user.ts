@@ -100,9 +100,12 @@ export class User {
     await this.referee.awaitServed();
   }
 
-  private async deposit(gwei: bigint, wait: boolean): Promise<void> {
+  private async deposit(least: bigint, wait: boolean): Promise<void> {
+    // A run may be killed between its last line and its note of that, and the same amount would then be its repeat.
+    let gwei = least;
+    while (this.paidIn.includes(gwei)) gwei++;
     const before = await this.referee.requestCount();
-    const isMade = new RegExp(`^Deposited|The request is queued|${EARLIER_RUN.source}`, "m");
+    const isMade = new RegExp(`^Deposited|${EARLIER_RUN.source}`, "m");
     const output = await this.insist(`deposit ${ether(gwei)}${wait ? " --wait" : ""}`, isMade);
     this.paidIn.push(gwei);
     if (wait && /^Deposited/m.test(output)) await this.referee.checkServed(this, before, "deposit", gwei);
