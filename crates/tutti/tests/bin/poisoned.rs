@@ -130,8 +130,8 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
     }
 
     fn layout(&self, slice: SliceId) -> Result<Layout<F>, Unavailable> {
-        assert!(!Path::new("broken-layout").exists(), "the layout is broken");
-        while Path::new("endless-layout").exists() && self.shape().active == 4 {
+        assert!(!std::fs::exists("broken-layout").unwrap(), "the layout is broken");
+        while std::fs::exists("endless-layout").unwrap() && self.shape().active == 4 {
             std::thread::sleep(Duration::from_millis(100));
         }
         self.0.layout(slice)
@@ -142,7 +142,7 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
     }
 
     fn extra_witness_time(&self) -> Duration {
-        if Path::new("expects-slow").exists() { SLOW_WITNESS_TIME * self.shape().active } else { Duration::ZERO }
+        if std::fs::exists("expects-slow").unwrap() { SLOW_WITNESS_TIME * self.shape().active } else { Duration::ZERO }
     }
 
     fn footprint(&self) -> tutti_circuit::Footprint {
@@ -158,7 +158,7 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
     }
 
     fn split(&self, batch: &Bytes) -> Result<Split<F>, BatchError> {
-        if Path::new("broken-split").exists() {
+        if std::fs::exists("broken-split").unwrap() {
             std::process::abort();
         }
         if let Some(letter) = take_scripted_letter("split-script") {
@@ -169,7 +169,7 @@ impl<F: PrimeField> Circuit<F> for Poisoned<F> {
         let batch = Bytes::from([&batch[front..], &batch[..front]].concat());
         let (rest, marker) = take_marker(&batch);
         let split = self.0.split(&batch.slice_ref(rest));
-        if split.is_err() && Path::new("strict-split").exists() {
+        if split.is_err() && std::fs::exists("strict-split").unwrap() {
             std::process::abort();
         }
         let mut split = split?;
