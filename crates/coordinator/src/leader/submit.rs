@@ -39,7 +39,7 @@ pub(crate) enum NotSaved {
     OutOfTurn,
     /// It was not split, and nothing shows that to be its own fault.
     Trouble,
-    /// The term ended during the write, so it may have been saved all the same.
+    /// The term ended during the write, or too few copies showed the body after it. It may have been saved all the same.
     InDoubt,
     /// The term ended before the write.
     Deposed,
@@ -88,12 +88,12 @@ impl Leader {
         let saving = tokio::spawn(async move {
             let job = JobId(rand::random());
             let saved = Attempt { leader: &leader, upload: &upload, job, sets: &sets, key_set, afresh }.run().await;
-            // A batch that is in doubt may have been saved after all, and the next term would then prove it.
+            // A batch that is in doubt may have been saved after all, and this term or the next would then prove it.
             if !matches!(saved, Ok(Accepted::New(_)) | Err(NotSaved::InDoubt | NotSaved::Deposed)) {
                 leader.handle_in_turn(Event::Withdrawn { job }).await;
             }
+            leader.catch_up().await;
             if matches!(saved, Err(NotSaved::KeysChanged)) {
-                leader.catch_up().await;
                 leader.check_queue(&mut leader.lock(), &upload.queue)?;
             }
             saved
@@ -154,7 +154,6 @@ impl Attempt<'_> {
             leader.context.metrics.accepted(&upload.queue);
             let save_ms = Some(ms(saving.elapsed()));
             leader.lock_in_turn().await.jobs.entry(job).and_modify(|job| job.intake.save_ms = save_ms);
-            leader.catch_up().await;
         }
         Ok(accepted)
     }

@@ -133,12 +133,15 @@ impl World<'_> {
     }
 
     fn load(&mut self, index: usize, job: JobId, queue: QueueName, id: BatchId) {
-        let term = self.leading(index).term.clone();
+        let (term, ledger) = (self.leading(index).term.clone(), self.ledger_of(index));
         let call = self.spawn(index, async move {
             loop {
                 match term.view().body(&queue, id).await {
                     Ok((body, seed)) => return News::Body(job, body, seed),
-                    Err(error @ Error::BodyLost { is_certain: true, .. }) => {
+                    // A leader that wakes from a pause may look for a body that its successor has proven and deleted.
+                    Err(error @ Error::BodyLost { is_certain: true, .. })
+                        if ledger.fresh().await.is_ok_and(|view| view.state().body(&queue, id).is_some()) =>
+                    {
                         return News::Broken("P1", error.to_string());
                     }
                     Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
