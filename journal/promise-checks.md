@@ -730,3 +730,27 @@ This is a model's review of the tests and checkers that changed between f2d7d8c3
 | `a_standby_gives_the_status_though…` bears one round with a problem in a served status | Yes: a stalled standby rightly says so | Yes for refusals. A false problem must now show in two rounds |
 | A worker's priorities are compared with its launcher's, a full disk must be named in full, and a returning mirror has an outcome only in a pack | Each could pass with no cause | Stricter |
 | The simulator's referee knows `over_limit` | Outdated | Yes |
+
+## What clients saw at `f2d7d8c3`
+
+An independent test, which a model wrote and ran, recorded every request and answer of 23 runs, and judged the record afterwards. Its checkers caught all 45 faults that were planted in records.
+The circuits were tiny, the bucket was a mock, and the machine was crowded. The runs had one, three or five coordinators, with each kind of archive.
+
+| Requests | Batches | Proofs | Faults | Restores |
+|---|---|---|---|---|
+| 217,267 | 21,571 | 16,785 | 304 | 62 |
+
+| Promise | Verdict |
+|---|---|
+| A saved batch gets an outcome, in order, and no id is given twice | Held |
+| Each proof fits its batch, and no answer is stale | Held |
+| Refusals, cancels, resumed uploads, and changes of queues and keys | Held |
+| A repeat gets its first id | **Broken** once in 7,370 beside restores, and never in 60,946 otherwise |
+| The chain | Held in the cluster. **Broken** by `submit`, which dropped `--rewind-from` beside a key |
+| A following backup is current, whole and bounded | Held in the runs. **Broken** by three aimed tests |
+| The cluster works again after a fault | Held, 245 times. The slowest took 47 s |
+| The status | Held, but for a false "make room" after an outage, and 5 s of 503 on a slow disk |
+| A takeover's time | Held in the only four lone cases |
+| Speed, scale, workers' bytes and hiding | Not decided |
+
+Each broken promise has been fixed since, and has a page in [bugs](bugs/). The runs have not been repeated on the fixed code.
