@@ -7,7 +7,7 @@ Found by an independent test of the bridge. A dropped payment was posted again, 
 An operation names an index. The sequencer forgot what it had dropped, and knew an account only by its key.
 
 ## Fix
-A block's file has the Ethereum account of each sign-up, which is compared with the chain's. An operation that names an account which has changed hands is kept in `barred.json`, and refused.
+A block's file has the Ethereum account of each sign-up, which is compared with the chain's. An operation that names an account which has changed hands is kept in `barred.json`, and refused. If the reorg has only removed the account, the bar ends when the same owner signs up at that index again.
 
 ## Test
 `an_index_that_has_changed_hands_is_never_paid` in `examples/sequencer/tests/rollup/nodes.rs`.

@@ -167,6 +167,16 @@ impl<R: Packable> Sequencer<R> {
         }
     }
 
+    /// Whether the queue's last batch is one that this folder has sent and stands by. An old copy knows nothing of the
+    /// batches that came after it, and the contract may have settled those.
+    pub async fn has_sent_the_last_batch(&self, cluster: &Cluster) -> Result<bool> {
+        let Status { last_accepted, .. } = cluster.client()?.status().await?;
+        Ok(match self.progress.next {
+            Next::Undecided { .. } => last_accepted == 0 && self.progress.last_batch_id == 0,
+            _ => last_accepted == self.progress.last_batch_id || self.folder.sealed().has(cluster, last_accepted)?,
+        })
+    }
+
     /// Gets every block up to `last_block` proven. After an error, or a kill, open the folder and run again.
     pub async fn run(mut self, cluster: &Cluster, keys: &PinnedKeys, packing: Packing, last_block: u64) -> Result<()> {
         let (client, queue) = (&cluster.client()?, &cluster.queue);

@@ -118,7 +118,8 @@ pub async fn run(
         let (mempool, seals) = Mempool::recover(folder.clone(), policy, proven, state)?;
         let mempool = Arc::new(Mutex::new(mempool));
         let mut watcher = Watcher::new(contract.clone(), folder.clone(), mempool.clone(), cadence)?;
-        let Err(error) = watcher.start().await else { break (mempool, seals, watcher) };
+        let is_current = sequencer.has_sent_the_last_batch(&cluster).await?;
+        let Err(error) = watcher.start(is_current).await else { break (mempool, seals, watcher) };
         let Overtaken(old_blocks) = error.downcast()?;
         take_apart_after(&mut sequencer, &folder, old_blocks[0].block - 1).await?;
         old_blocks.iter().try_for_each(|old| taken_apart::put_back(&folder, old))?;

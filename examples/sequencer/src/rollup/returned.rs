@@ -3,9 +3,10 @@
 //! in its place has a second try, after all the chain's requests. Only then is it dropped.
 //!
 //! An operation names its accounts by index, and a reorg may give an index to somebody else. Such an operation is *barred*:
-//! it is still validly signed, and anyone who has seen it could post it again.
+//! it is still validly signed, and anyone who has seen it could post it again. If nobody has the index now, the bar ends
+//! when its old owner signs up there again.
 
-use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::fmt::Display;
 
 use anyhow::Result;
@@ -32,9 +33,9 @@ pub struct Returned {
     old_owners: Owners,
     /// The accounts that have another owner now, until their operations are among the barred.
     changed_hands: HashSet<u32>,
-    barred: BTreeSet<Signed>,
-    /// How many of those are on disk.
-    barred_saved: usize,
+    /// Each with the owners whose return ends the bar. With none, it is for good.
+    barred: BTreeMap<Signed, Owners>,
+    is_barred_saved: bool,
 }
 
 /// All that an operation's signature covers.
@@ -57,7 +58,7 @@ impl Returned {
             true => block_file::read::<RollupRules>(&folder.returned())?,
             false => block_file::parse::<RollupRules>(&[])?,
         };
-        let barred: BTreeSet<_> = read_checked(&folder.barred())?.unwrap_or_default();
+        let barred: Vec<(Signed, Owners)> = read_checked(&folder.barred())?.unwrap_or_default();
         Ok(Returned {
             folder,
             has_file,
@@ -67,13 +68,13 @@ impl Returned {
             old_keys: HashMap::new(),
             old_owners: owners,
             changed_hands: HashSet::new(),
-            barred_saved: barred.len(),
-            barred,
+            barred: barred.into_iter().collect(),
+            is_barred_saved: true,
         })
     }
 
     pub fn bars(&self, operation: &Operation) -> bool {
-        self.barred.contains(&Signed::of(operation))
+        self.barred.contains_key(&Signed::of(operation))
     }
 
     /// Call this for each request that enters a block.
@@ -81,6 +82,15 @@ impl Returned {
         if owner.zip(self.old_owners.get(&operation.from)).is_some_and(|(new, &old)| new != old) {
             self.changed_hands.insert(operation.from);
         }
+        let Some(new) = owner else { return };
+        self.barred.retain(|_, awaited| {
+            let Some(old) = awaited.remove(&operation.from) else { return true };
+            self.is_barred_saved = false;
+            if old != new {
+                awaited.clear();
+            }
+            old != new || !awaited.is_empty()
+        });
     }
 
     /// Call this before a block is written, since nothing else on disk says which accounts have changed hands.
@@ -90,11 +100,12 @@ impl Returned {
             let names_one =
                 |it: &&Operation| it.kind.is_signed() && [it.from, it.to].iter().any(|i| changed.contains(i));
             let operations = self.operations.iter().chain(self.deferred.iter().flatten());
-            self.barred.extend(operations.filter(names_one).map(Signed::of));
+            self.barred.extend(operations.filter(names_one).map(|it| (Signed::of(it), Owners::new())));
+            self.is_barred_saved = false;
         }
-        if self.barred.len() > self.barred_saved {
-            write_checked(&self.folder.barred(), &self.barred)?;
-            self.barred_saved = self.barred.len();
+        if !self.is_barred_saved {
+            write_checked(&self.folder.barred(), &Vec::from_iter(&self.barred))?;
+            self.is_barred_saved = true;
         }
         Ok(())
     }
@@ -120,7 +131,15 @@ impl Returned {
             };
             match kind.is_signed() {
                 true if has_changed(from) || has_changed(to) || self.bars(&next) => {
-                    self.barred.extend(self.deferred.is_none().then(|| Signed::of(&next)));
+                    if self.deferred.is_none() {
+                        let awaited = [from, to].into_iter().filter(|&index| has_changed(index)).map(|index| {
+                            let is_free = accounts.account(index).is_some_and(|(key, _)| key == Default::default());
+                            self.old_owners.get(&index).filter(|_| is_free).map(|&owner| (index, owner))
+                        });
+                        let awaited = awaited.collect::<Option<_>>().unwrap_or_default();
+                        self.barred.entry(Signed::of(&next)).or_insert(awaited);
+                        self.is_barred_saved = false;
+                    }
                     self.defer(&"a reorg has undone a sign-up that it names")
                 }
                 true => return Some(next),

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, Error, Result, anyhow, bail};
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
+use tokio::time::timeout;
 use tracing::{info, warn};
 use tutti_client::api::spell_state;
 use tutti_payments::CheckpointWords;
@@ -20,6 +21,8 @@ use crate::folder::{Folder, exists, read_checked, read_json, write_checked};
 use crate::receipt::Receipt;
 
 const POLL_PERIOD_MAX: Duration = Duration::from_secs(1);
+/// How long a silent node holds up a start that can do without it.
+const FIRST_LOOK_TIME_MAX: Duration = Duration::from_secs(10);
 
 pub struct Watcher {
     contract: Contract,
@@ -83,17 +86,28 @@ impl Watcher {
     }
 
     /// Returns once the contract is known to be at one of this folder's blocks. Until then nothing is promised to a user.
-    /// If the node does not say, an earlier run's knowledge will do, as it would if that run had gone on.
-    pub async fn start(&mut self) -> Result<()> {
+    /// If the node does not say, an earlier run's knowledge will do, as it would if that run had gone on. An old copy has
+    /// such knowledge too, so the cluster must have shown that the folder `is_current`.
+    pub async fn start(&mut self, is_current: bool) -> Result<()> {
         let was_known = {
             let mut mempool = self.mempool.lock().await;
             mempool.settled = self.seen.settled_block;
-            self.seen.chain_id.is_some() && mempool.settled < mempool.open_block().0
+            is_current && self.seen.chain_id.is_some() && mempool.settled < mempool.open_block().0
         };
+        if was_known {
+            let Ok(trouble) = timeout(FIRST_LOOK_TIME_MAX, self.look()).await else {
+                warn!("the contract's requests wait: the Ethereum node is slow to answer");
+                return Ok(());
+            };
+            if !trouble?.is_some_and(|error| error.is::<Alarm>()) {
+                return Ok(());
+            }
+        }
+        info!("no operations are taken until the Ethereum node has shown where the contract is");
         loop {
             match self.look().await? {
                 Some(error) if error.is::<Alarm>() => {}
-                _ if was_known || self.position.is_some() => return Ok(()),
+                _ if self.position.is_some() => return Ok(()),
                 _ => tokio::time::sleep(self.pause).await,
             }
         }

@@ -45,6 +45,9 @@ pub fn trials() -> impl Iterator<Item = Trial> {
         damage::a_smaller_capacity_limits_only_new_blocks,
         nodes::a_node_that_is_behind_or_on_an_orphan_only_delays_it,
         nodes::a_start_goes_on_through_a_node_that_limits_it,
+        nodes::a_restart_does_not_wait_for_a_silent_node,
+        nodes::an_old_copy_waits_for_its_node,
+        nodes::a_bar_ends_only_if_the_same_owner_signs_up_again,
         nodes::an_index_that_has_changed_hands_is_never_paid,
         nodes::blocks_that_are_settled_outlast_a_rewind,
         routes::a_new_rollup_needs_keys_that_can_keep_up_with_requests,
@@ -55,6 +58,8 @@ pub fn trials() -> impl Iterator<Item = Trial> {
     let known_issues = named![
         chain::a_block_is_proven_again_when_a_change_of_keys_within_the_notice_is_called_off,
         damage::zeros_over_the_last_acknowledged_line_stop_it_or_lose_nothing,
+        nodes::a_rebuilt_folder_waits_for_a_node_that_lacks_a_batch_of_payments,
+        nodes::a_copied_sign_up_stops_it_though_its_block_is_settled,
     ];
     let passing = tests.into_iter().map(|(name, test)| {
         Trial::test(name, move || {

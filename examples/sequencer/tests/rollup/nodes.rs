@@ -63,6 +63,94 @@ pub fn a_start_goes_on_through_a_node_that_limits_it() {
     eventually("the deposit is served", || api.balance(3) == BALANCE + 1);
 }
 
+pub fn a_restart_does_not_wait_for_a_silent_node() {
+    let sandbox = Sandbox::new(100, 1);
+    drop(sandbox.serve(""));
+    sandbox.world().is_node_silent = true;
+    let (_process, says) = sandbox.start_logged("");
+    says("slow to answer");
+    Api { url: says("Listening on "), http: stand_ins::http() }.takes(&payment(1, 0, 1, 0));
+}
+
+/// Starts it, and waits until it has exited, listens, or has said `words`. Returns its log.
+fn start_until(sandbox: &Sandbox, words: &str) -> (Running, String) {
+    let (mut process, _) = sandbox.start_logged("");
+    let log = || std::fs::read_to_string(sandbox.dir.path().join("log")).unwrap();
+    eventually("its start has come to something", || {
+        process.0.try_wait().unwrap().is_some() || [words, "Listening on"].iter().any(|it| log().contains(it))
+    });
+    (process, log())
+}
+
+/// The copy lacks block 2, which is settled.
+pub fn an_old_copy_waits_for_its_node() {
+    let sandbox = Sandbox::new(100, 2);
+    drop(sandbox.serve(""));
+    let serving = sandbox.serve("");
+    eventually("block 1 is sent", || sandbox.world().batches.len() == 1);
+    drop(serving);
+    sandbox.settle(&[sandbox.blocks(), vec![vec![payment(1, 2, 5, 0)]]].concat());
+    {
+        let mut world = sandbox.world();
+        world.batches.insert(2, (Default::default(), std::time::Instant::now()));
+        world.is_node_down = true;
+    }
+    let (mut process, log) = start_until(&sandbox, "no operations are taken");
+    assert!(log.contains("no operations are taken"), "{log}");
+    sandbox.world().is_node_down = false;
+    eventually("it exits", || process.0.try_wait().unwrap().is_some());
+    let log = std::fs::read_to_string(sandbox.dir.path().join("log")).unwrap();
+    assert!(log.contains("not an old copy") && !log.contains("Listening on"), "{log}");
+}
+
+/// A reorg drops the sign-up of account 2, and it is made again only after the rewind has been made good.
+pub fn a_bar_ends_only_if_the_same_owner_signs_up_again() {
+    for (strangers, status) in [(vec![], 200), (vec![2], 422)] {
+        let (sandbox, dropped) = (Sandbox::new(100, 2), payment(1, 2, 500, 0));
+        sandbox.serve("").api.takes(&dropped);
+        let sign_up = sandbox.world().requests.pop().unwrap();
+        sandbox.world().finalized = 1;
+        rewind(&sandbox, 0);
+        let serving = sandbox.serve("");
+        eventually("the rewind is made good", || !sandbox.path("returned.json").try_exists().unwrap());
+        drop(serving);
+        {
+            let mut world = sandbox.world();
+            world.requests.push(sign_up);
+            (world.finalized, world.strangers) = (2, strangers);
+        }
+        for _ in 0..2 {
+            let Serving { process: _process, api } = sandbox.serve("");
+            eventually("the sign-up is served", || api.get("status")["requests"] == 2);
+            assert_eq!(api.post(&text(&dropped)).0, status);
+        }
+    }
+}
+
+pub fn a_rebuilt_folder_waits_for_a_node_that_lacks_a_batch_of_payments() {
+    let sandbox = Sandbox::new(100, 1);
+    let sign_up = sandbox.world().requests[0];
+    sandbox.settle(&[vec![sign_up]]);
+    let mut state = State::<RollupRules>::empty(0);
+    state.apply(&[sign_up, payment(1, 0, 5, 0)]).unwrap();
+    std::fs::create_dir(sandbox.path("")).unwrap();
+    state.save(&sandbox.path("state"), &state.snapshot()).unwrap();
+    let (_process, log) = start_until(&sandbox, "node is behind");
+    assert!(!log.contains("batches that this folder lacks"), "known issue: it takes the node's lag for its own");
+    assert!(log.contains("node is behind"), "{log}");
+}
+
+pub fn a_copied_sign_up_stops_it_though_its_block_is_settled() {
+    let sandbox = Sandbox::new(100, 2);
+    sandbox.serve("").api.takes(&payment(1, 2, 500, 0));
+    drop(sandbox.serve(""));
+    sandbox.world().strangers.push(2);
+    sandbox.settle(&sandbox.blocks());
+    let (_process, log) = start_until(&sandbox, "a reorg");
+    assert!(!log.contains("Listening on"), "known issue: it goes on, though a stranger has the account");
+    assert!(log.contains("a reorg"), "{log}");
+}
+
 /// A stranger gets account 2, with another key, or with a copy of the whole sign-up.
 pub fn an_index_that_has_changed_hands_is_never_paid() {
     for key in [request(Kind::SignUp, 9, 0).key, request(Kind::SignUp, 2, 0).key] {

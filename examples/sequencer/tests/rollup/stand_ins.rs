@@ -44,6 +44,8 @@ pub struct World {
     pub is_root_torn: bool,
     pub is_frozen: bool,
     pub is_node_down: bool,
+    /// The node takes requests, and never answers them.
+    pub is_node_silent: bool,
     /// The node refuses each `n`th read of a request, as one does that limits its clients' rate.
     pub refuses_every: Option<u64>,
     pub request_reads: u64,
@@ -100,6 +102,9 @@ async fn save(State(world): State<Shared>, Path(id): Path<u64>, body: Bytes) -> 
 }
 
 async fn node(State(world): State<Shared>, body: Bytes) -> Result<String, StatusCode> {
+    if world.lock().unwrap().is_node_silent {
+        return std::future::pending().await;
+    }
     let (mut world, request) = (world.lock().unwrap(), serde_json::from_slice::<Value>(&body).unwrap());
     let params = &request["params"];
     world.looks += u64::from(params[0] == "finalized");
