@@ -55,6 +55,22 @@ pub async fn killed_at_every_step(rollup: &Rollup) {
     rollup.check_with_withdrawals(&chain, earlier + 2).await;
 }
 
+/// An expected failure. The cases are one test, so this one asserts that the bug still shows.
+pub async fn a_settler_that_dies_in_every_block_passes_a_fork(rollup: &Rollup) {
+    let chain = rollup.chain().await;
+    let start = |gateway: &Gateway| settler(&rollup.cluster, &chain, &gateway.url, &with_signer(&gateway.url));
+    while chain.settled().await != TO_SETTLE[..3] {
+        assert!(chain.paid_for().await < TRANSACTIONS);
+        kill_at_every_request(&chain, 2, start).await;
+    }
+    let earlier = chain.withdrawals().await;
+    for _ in 0..2 {
+        kill_at_every_request(&chain, 1, start).await;
+    }
+    let is_stuck = chain.settled().await == TO_SETTLE[..3] && chain.withdrawals().await == earlier + 2;
+    assert!(is_stuck, "the bug is gone; delete its known issue, and have this case settle the batch");
+}
+
 /// With no fork, the settler needs no whole life, and pays for nothing but the change and the batch.
 pub async fn killed_at_every_step_of_a_change_of_verifier(rollup: &Rollup) {
     let stage = Stage::new(rollup).await;

@@ -34,6 +34,7 @@ async fn each_batch_settles_once_whatever_happens() {
     thread::scope(|scope| {
         start(scope, rollup, faults::killed_at_every_step);
         start(scope, rollup, faults::killed_at_every_step_of_a_change_of_verifier);
+        start(scope, rollup, faults::a_settler_that_dies_in_every_block_passes_a_fork);
         start(scope, rollup, faults::two_at_once);
         start(scope, rollup, faults::reorgs);
         start(scope, rollup, faults::stuck_and_dropped);
