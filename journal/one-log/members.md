@@ -50,6 +50,7 @@ before a catalogue's label (`lineage.rs`). It is an ordinary name that no list s
 | Several ledgers, at a cold start | Takes the one that the most disks have. It waits if two tie, or while another member runs on a rival catalogue |
 | A ledger on its disk, and a catalogue with no label | Waits |
 | A ledger on its disk, and another ledger | Copies its own to `set-aside-…/` in its folder, in an archive's layout and without bodies, and then follows |
+| A best log that lacks an entry which most disks took in its own term, or that lacks most disks' label | Waits, at a cold start |
 | A journal that it cannot read | Reports no log, and follows only a catalogue in which a ledger has been begun. A cold start needs most logs |
 
 Raising the term to the clock at each cold start would also prefer the catalogue that ran last. But one clock that was once ahead would then decide. A new field in the catalogue would have changed the journal's format, and ended upgrades of one member at a time.

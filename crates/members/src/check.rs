@@ -26,8 +26,13 @@ const SPARES_LEDGER: &str = "its disk holds a ledger that the other members lack
                                  folders, and start all";
 const TWO_LEDGERS: &str = "the members' disks hold different ledgers, and equally many hold each. If a disk is not mounted, mount \
                            it and restart its member. Otherwise move aside the folders of those whose ledger is out of date";
-const UNREADABLE: &str = "its journal, or most members' journals, cannot be read. If a disk is damaged for good, move its member's \
-                          folder aside, and restart that member";
+const OWN_FORK: &str = "its disk has the latest term, but lacks what most members have saved. If that disk is not mounted, mount \
+                        it and restart this member. If it is out of date, move this member's folder aside, and restart it";
+const OTHERS_FORK: &str = "another member's disk has the latest term, but lacks what most members have saved. Keep this \
+                           member's folder, and see what that member says";
+const UNREADABLE: &str = "its journal cannot be read. If its disk is damaged for good, move this member's folder aside, and \
+                          restart it";
+const OTHERS_UNREADABLE: &str = "most members' journals cannot be read. This member's is sound, so keep its folder";
 
 /// Gives the member a log that holds all that it may have acknowledged, and a term as high as any in which it may have
 /// voted. `None` if the check must be tried again.
@@ -117,11 +122,15 @@ async fn ask_everyone(boot: &Boot, own: &Journal) -> Option<(Log, u64)> {
     let logs = boot.others().zip(logs).chain([(boot.number, own.readable_log())]);
     let (numbers, logs): (Vec<u8>, Vec<Log>) = logs.filter_map(|(number, log)| Some((number, log?))).unzip();
     if logs.len() <= usize::from(boot.members / 2) {
-        return wait(boot, own, UNREADABLE).await;
+        return wait(boot, own, if numbers.contains(&boot.number) { OTHERS_UNREADABLE } else { UNREADABLE }).await;
     }
     let lineages = Vec::from_iter(logs.iter().map(Lineage::of));
     let Some(belongs) = lineage::of_commonest_ledger(&lineages) else { return wait(boot, own, TWO_LEDGERS).await };
     let best = (0..logs.len()).filter(|&it| belongs[it]).max_by_key(|&it| logs[it].end())?;
+    let peers = Vec::from_iter((0..logs.len()).filter(|&it| belongs[it]).map(|it| &logs[it]));
+    if lineage::has_forked_from_most(&logs[best], &peers, boot.members) {
+        return wait(boot, own, if numbers[best] == boot.number { OWN_FORK } else { OTHERS_FORK }).await;
+    }
     // Raft cannot tell catalogues apart, so a member that runs on another could be elected.
     let is_rival =
         |&it: &usize| logs[it].end() > logs[best].end() || lineages[it].has_another_ledger_than(lineages[best]);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::catalogue::{IDENTITY, LABEL, writes_of};
+use crate::catalogue::{IDENTITY, LABEL, LogId, writes_of};
 use crate::journal::Log;
 
 #[derive(Clone, Copy)]
@@ -58,5 +58,48 @@ pub fn of_commonest_ledger(logs: &[Lineage]) -> Option<Vec<bool>> {
         [] => Some(logs.iter().map(|log| log.has_ledger() || !has_any_ledger).collect()),
         [(&identity, _)] => Some(logs.iter().map(|log| log.identity == Some(identity)).collect()),
         _ => None,
+    }
+}
+
+/// Whether most members have another ledger than `best`, or have committed an entry that it lacks. Terms cannot order such logs.
+///
+/// An entry is committed if most members took it in its own term. Every later leader has it, unless most disks went back.
+pub fn has_forked_from_most(best: &Log, logs: &[&Log], members: u8) -> bool {
+    let most = |holds: &dyn Fn(&Log) -> bool| logs.iter().filter(|log| holds(log)).count() > usize::from(members / 2);
+    let is_committed = |id: LogId| most(&|log| log.term() == id.leader_id.term && log.end() >= id);
+    most(&|log| Lineage::of(log).has_another_ledger_than(Lineage::of(best)))
+        || logs.iter().any(|log| is_committed(log.end()) && surely_lacks(best, log.end()))
+}
+
+/// A snapshot does not say which entries it was made of.
+fn surely_lacks(log: &Log, id: LogId) -> bool {
+    match id.index > log.purged.index {
+        true => log.entries.get(&id.index).is_none_or(|entry| entry.log_id != id),
+        false => id.index == log.purged.index && id != log.purged,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::impls::EntryPayload;
+    use openraft::vote::leader_id_std::CommittedLeaderId;
+
+    use super::*;
+    use crate::catalogue::{Catalogue, Change, Command, Entry, Serial, Value, Writer};
+
+    /// A snapshot with no identity, whose label this call wrote in this term, and at the same index.
+    fn labelled(call: u64) -> Log {
+        let change = Change::Write(LABEL.into(), Value::Inline("label".into()), Writer { call, replaces: false });
+        let payload = EntryPayload::Normal(Command { change, floor: Serial::default() });
+        let mut catalogue = Catalogue::default();
+        catalogue.apply(&Entry { log_id: LogId::new(CommittedLeaderId::new(call), call), payload });
+        Log::after(catalogue)
+    }
+
+    #[test]
+    fn without_identities_one_later_label_does_not_beat_two() {
+        let (earlier, later) = (labelled(1), labelled(2));
+        assert!(has_forked_from_most(&later, &[&later, &earlier, &earlier], 3));
+        assert!(!has_forked_from_most(&later, &[&later, &later, &earlier], 3));
     }
 }

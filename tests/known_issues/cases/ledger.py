@@ -7,7 +7,7 @@ import time
 from pathlib import Path
 
 from bucket import Bucket
-from rig import NO_WORKERS, PATIENCE, Cluster, attempt, case, fixed, need, needs_root, ruin, run, wait_for
+from rig import NO_WORKERS, PATIENCE, Cluster, attempt, case, fixed, need, needs_root, ruin, run, until, wait_for
 
 PAGE_BYTES = 4096
 
@@ -145,3 +145,19 @@ def a_lost_id_is_served_while_the_archive_is_down(control):
         run("mv archive away")
     answer = cluster.insist("GET", "/v1/batches/1", seconds=PATIENCE if control else 3)
     return answer.code == 200, f"a read gets {answer}"
+
+
+@case
+def a_coordinator_that_starts_at_a_hung_mark_answers_or_exits(control: bool) -> tuple[bool, str]:
+    """A pipe that nobody reads stands for the mount, and hangs the start's trial write. The control has no pipe."""
+    cluster = Cluster()
+    cluster.start_ledger()
+    Path("marks").mkdir()
+    if not control:
+        os.mkfifo("marks/mark.probe")
+    node = cluster.start_coordinator(0, f"{NO_WORKERS} --workers 1 --mark-file marks/mark")
+
+    def has_ended() -> bool:
+        return not node.runs() or cluster.call("GET", "/readyz").code != 0
+
+    return bool(until(has_ended, PATIENCE if control else 20)), f"the coordinator said: {node.said()[-300:]!r}"

@@ -136,6 +136,8 @@ fn journals_that_cannot_be_read_are_no_empty_disks_and_are_read_again() {
             }
             members().for_each(start);
             until_named("cannot be read", 3).await;
+            let problems = client().status().await.problems();
+            assert!(members().all(|k| problems[usize::from(k)].contains("aside") == unreadable.contains(&k)));
             real.expect();
             unreadable.iter().for_each(|&k| drop(set_journal(k, real.drives[usize::from(k)].files["journal"].clone())));
             assert_serves("real").await;
@@ -153,5 +155,68 @@ fn the_only_disk_with_a_ledger_keeps_its_files_while_its_journal_cannot_be_read(
         until_status("the others work", Status::works).await;
         until_named("cannot be read", 1).await;
         assert_eq!(files_with(0, "real").len(), 2);
+    });
+}
+
+/// Two branches of one catalogue. The stray one has the later term and this many more writes, and member 0 has a snapshot of it.
+async fn branches(stray_writes: usize) -> (Disks, Disks) {
+    let root = Disks::with_ledger("root").await;
+    let grow = async |text: &'static str, restarts, writes| {
+        root.expect();
+        members().for_each(|k| root.mount(k));
+        for _ in 0..restarts {
+            members().for_each(kill);
+            heal().await;
+        }
+        for _ in 0..writes {
+            client().put(PACK, text.into()).await.unwrap();
+        }
+        kill(0);
+        heal().await;
+        unmount()
+    };
+    (grow("real", 1, 50).await, grow("stray", 6, stray_writes).await)
+}
+
+#[test]
+fn one_disk_of_a_later_branch_overwrites_no_others() {
+    check(3, || async {
+        let (real, stray) = branches(1).await;
+        real.expect();
+        members().for_each(|k| real.mount(k));
+        stray.mount(0);
+        members().for_each(start);
+        until_named("lacks what most members have saved", 3).await;
+        until_named("aside", 1).await;
+        real.mount(0);
+        assert_serves("real").await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a longer branch wins")]
+fn one_disk_with_a_snapshot_of_a_longer_branch_overwrites_no_others() {
+    check(3, || async {
+        let (real, stray) = branches(100).await;
+        stray.expect();
+        members().for_each(|k| real.mount(k));
+        stray.mount(0);
+        members().for_each(start);
+        sleep_ms(30_000).await;
+        assert!(!files_with(1, "real").is_empty(), "known issue: a longer branch wins");
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: two damaged journals stop the members")]
+fn the_members_go_on_from_one_sound_journal_of_three() {
+    check(3, || async {
+        let real = Disks::with_ledger("real").await;
+        real.expect();
+        members().for_each(|k| real.mount(k));
+        (0..2).for_each(|k| drop(machine(k, |it| it.drive.files.insert("journal".into(), "unreadable".into()))));
+        members().for_each(start);
+        sleep_ms(60_000).await;
+        assert!(client().status().await.works(), "known issue: two damaged journals stop the members");
     });
 }
