@@ -35,5 +35,5 @@ The aim was under a tenth more in each. The ledger, the sequencer and the wallet
 
 ## What failed
 
-The first fixes brought many bugs of their own: independent tests of them found 34, and 18 of those were regressions. Most were refusals of what had been sound, such as a valid `POST`, or a ledger that an earlier release had restored.
+The first fixes brought many bugs of their own: the first independent tests of them found 34, and 18 of those were regressions. Most of these were refusals of what had been sound, such as a valid `POST`, or a ledger that an earlier release had restored.
 Each new refusal therefore needs a test of the sound case that is nearest to it.
