@@ -56,8 +56,7 @@ export async function send<Name extends EventName>(
   const { rollup, owner, folder } = wallet;
   const data = encodeFunctionData({ ...call, abi: ABI } as never);
   const value = (call.gwei ?? 0n) * GWEI;
-  const kept = await finishEarlier(wallet, data, value, steps.until !== undefined);
-  if (kept instanceof Transaction) return follow(wallet, kept, steps);
+  const kept = await finishEarlier(wallet, data, value);
   await refuseIfSetAside(wallet, { data, value });
   const terms = await rehearse(wallet, call, value, steps.check);
   // A block has used that nonce between the two readings.
@@ -116,14 +115,9 @@ function nameOf({ hashes, nonce }: Sent): string {
 
 /**
  * Deals with a transaction whose outcome no run has told. If that is of this very call and no node has it, this gives its
- * note, since it may yet be taken in the new one's place. If a block has it and the command waits, this gives it to follow.
+ * note, since it may yet be taken in the new one's place.
  */
-async function finishEarlier(
-  wallet: Wallet,
-  data: Hex,
-  value: bigint,
-  isWaiting: boolean,
-): Promise<Sent | Transaction | undefined> {
+async function finishEarlier(wallet: Wallet, data: Hex, value: bigint): Promise<Sent | undefined> {
   const { rollup, owner, folder } = wallet;
   const earlier = await folder.sent();
   if (!earlier) return undefined;
@@ -171,10 +165,6 @@ async function finishEarlier(
       if (!(error instanceof Failed)) throw error;
       await folder.forgetSetAside(earlier);
     });
-  if (receipt && isSame && isWaiting) {
-    tell("It took effect, so this run sends nothing, and goes on waiting for that request.");
-    return transaction;
-  }
   if (receipt && isSame) await refuse("took effect", true);
   tell(receipt ? "It took effect." : "It can no longer take effect.");
   if (receipt) await transaction.close(true);

@@ -132,12 +132,13 @@ describe("a transaction", { concurrency: true }, () => {
       return programs.log(log);
     };
     await stopWaiting(5, "first");
-    assert.match(await stopWaiting(5, "second"), /this run sends nothing, and goes on waiting/);
-    assert.match(await shell.succeeds("tutti-wallet deposit 1 2>&1"), /may have paid 5 ether/);
-    await shell.fails("tutti-wallet deposit 5", /of an earlier run of this command, may have taken effect/);
-    assert.deepEqual(await deposits(), [5, 1]);
-    await shell.succeeds("tutti-wallet deposit 5");
-    assert.deepEqual(await deposits(), [5, 1, 5]);
+    assert.match(await stopWaiting(5, "second"), /took effect.*this run has sent nothing/s);
+    await stopWaiting(7, "third");
+    assert.match(await shell.succeeds("tutti-wallet deposit 1 2>&1"), /may have paid 7 ether/);
+    await shell.fails("tutti-wallet deposit 7", /of an earlier run of this command, may have taken effect/);
+    assert.deepEqual(await deposits(), [5, 7, 1]);
+    await shell.succeeds("tutti-wallet deposit 7");
+    assert.deepEqual(await deposits(), [5, 7, 1, 7]);
   });
 
   it("follows fees that have left it behind", PATIENT, async (test) => {
