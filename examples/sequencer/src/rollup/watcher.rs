@@ -46,6 +46,9 @@ pub struct Seen {
     /// The last of this folder's blocks that the contract had then.
     pub settled_block: u64,
     anchor: Option<Anchor>,
+    /// Whether a run has stopped for an alarm, and no whole look has passed since.
+    #[serde(default)]
+    has_alarm: bool,
 }
 
 impl Seen {
@@ -92,7 +95,10 @@ impl Watcher {
         let was_known = {
             let mut mempool = self.mempool.lock().await;
             mempool.settled = self.seen.settled_block;
-            is_current && self.seen.chain_id.is_some() && mempool.settled < mempool.open_block().0
+            is_current
+                && !self.seen.has_alarm
+                && self.seen.chain_id.is_some()
+                && mempool.settled < mempool.open_block().0
         };
         if was_known {
             let Ok(trouble) = timeout(FIRST_LOOK_TIME_MAX, self.look()).await else {
@@ -107,7 +113,7 @@ impl Watcher {
         loop {
             match self.look().await? {
                 Some(error) if error.is::<Alarm>() => {}
-                _ if self.position.is_some() => return Ok(()),
+                _ if self.position.is_some() && !self.seen.has_alarm => return Ok(()),
                 _ => tokio::time::sleep(self.pause).await,
             }
         }
@@ -129,7 +135,12 @@ impl Watcher {
         let error = self.read().await.err();
         let last = std::mem::replace(&mut self.trouble, error.as_ref().map(|error| format!("{error:#}")));
         let error = match error.map(Error::downcast::<Alarm>) {
-            Some(Ok(Alarm(error))) if last == self.trouble => return Err(error),
+            Some(Ok(Alarm(error))) if last == self.trouble => {
+                if let Err(failure) = self.remember(Seen { has_alarm: true, ..self.seen }, true) {
+                    warn!("the alarm cannot be noted, so start again only once the node answers: {failure}");
+                }
+                return Err(error);
+            }
             Some(Ok(alarm)) => return Ok(Some(alarm.into())),
             Some(Err(error)) => Some(error),
             None => None,
@@ -178,6 +189,7 @@ impl Watcher {
             self.requests.end_doubt();
             self.mempool.lock().await.waiting.extend(requests);
         }
+        self.remember(Seen { has_alarm: false, ..self.seen }, self.seen.has_alarm)?;
         finalized.map(drop)
     }
 

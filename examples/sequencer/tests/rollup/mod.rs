@@ -47,6 +47,7 @@ pub fn trials() -> impl Iterator<Item = Trial> {
         nodes::a_start_goes_on_through_a_node_that_limits_it,
         nodes::a_restart_does_not_wait_for_a_silent_node,
         nodes::an_old_copy_waits_for_its_node,
+        nodes::a_start_after_an_alarm_waits_for_its_node,
         nodes::a_bar_ends_only_if_the_same_owner_signs_up_again,
         nodes::an_index_that_has_changed_hands_is_never_paid,
         nodes::blocks_that_are_settled_outlast_a_rewind,

@@ -103,6 +103,17 @@ pub fn an_old_copy_waits_for_its_node() {
     assert!(log.contains("not an old copy") && !log.contains("Listening on"), "{log}");
 }
 
+pub fn a_start_after_an_alarm_waits_for_its_node() {
+    let sandbox = Sandbox::new(100, 1);
+    drop(sandbox.serve(""));
+    let mut serving = sandbox.serve("");
+    sandbox.world().is_frozen = true;
+    eventually("it exits", || serving.process.0.try_wait().unwrap().is_some());
+    sandbox.world().is_node_down = true;
+    let (_process, log) = start_until(&sandbox, "no operations are taken");
+    assert!(log.contains("no operations are taken") && !log.contains("Listening on"), "{log}");
+}
+
 /// A reorg drops the sign-up of account 2, and it is made again only after the rewind has been made good.
 pub fn a_bar_ends_only_if_the_same_owner_signs_up_again() {
     for (strangers, status) in [(vec![], 200), (vec![2], 422)] {
