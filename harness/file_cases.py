@@ -16,9 +16,9 @@ SETUP = "setup --dir . --circuit random --slices 2 --rows-log2 6 --insecure-test
 COPIES = "--archive archive --data-dir mirror"
 NODE = "--keys keys --credentials credentials"
 COORDINATOR = f"coordinator {NODE} {COPIES} --mark-file marks/mark --workers 1 --workers-needed 0"
-COORDINATOR += " --api {host}:7700 --listen {host}:7701"
-WORKER = f"worker {NODE} --name worker --data-dir worker --threads 1 --coordinators {{host}}:7701"
-MEMBERS = "--members {host}:7710,{host}:7711,{host}:7712 --credentials credentials"
+COORDINATOR += " --api {host}:7610 --listen {host}:7611"
+WORKER = f"worker {NODE} --name worker --data-dir worker --threads 1 --coordinators {{host}}:7611"
+MEMBERS = "--members {host}:7620,{host}:7621,{host}:7622 --credentials credentials"
 # A daemon whose disk goes on failing may rightly wait for ever. It is watched for so long after it has met its fault.
 WATCH_S = 1.5
 

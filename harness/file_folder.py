@@ -85,7 +85,7 @@ class Folder:
         headers = {"Authorization": f"Bearer {(self.path / 'credentials/token').read_text().strip()}"}
         headers |= {"Idempotency-Key": body} if body else {}
         request = urllib.request.Request(
-            f"http://{self.host}:7700/v1/{path}", body and (self.path / body).read_bytes(), headers
+            f"http://{self.host}:7610/v1/{path}", body and (self.path / body).read_bytes(), headers
         )
         try:
             with HTTP.open(request, timeout=5) as answer:

@@ -119,3 +119,8 @@ A second reader found that the test, before and after, compared the other thread
 ## A gain that eight seeds could not show
 
 `wide_slices_per_core` gives the same figures in every run, but one change of timing in six would have failed it. [It now takes a median](../simulator.md#the-numbers-that-earn-least).
+
+## Two tests on the default port
+
+A test of `--mark-file` let its coordinator listen on the default address, while the test of failing file calls used the same port on a loopback address of its own. The first failed when CI ran both at once.
+It now takes any free port, and the second uses ports that are no program's defaults.

@@ -168,7 +168,7 @@ async fn up_starts_a_cluster_whose_archive_has_a_damaged_label() {
 #[test]
 fn a_coordinator_needs_an_archive_that_is_apart_from_its_mirror() {
     let dir = crate::keys::real_keys();
-    let coordinator = "coordinator --keys keys --credentials credentials --workers 1 --api-tls";
+    let coordinator = "coordinator --keys keys --credentials credentials --workers 1 --api-tls --api 127.0.0.1:0 --listen 127.0.0.1:0";
     for command in [coordinator, "ledger init"] {
         let run = |flags| tutti(dir.path(), &format!("{command} --data-dir data {flags}"));
         fails_saying(&mut run(""), "--archive");

@@ -11,8 +11,11 @@ fn a_coordinator_does_not_start_with_a_mark_file_that_it_can_never_write() {
     succeeds(&mut tutti(dir.path(), &format!("setup {TINY} --curve bn254 --insecure-test-keys")));
     std::os::unix::fs::symlink("other-disk/mark", dir.path().join("link")).unwrap();
     // It has no keys, so it ends either way.
-    let coordinator = "coordinator --credentials credentials --archive archive --data-dir data --keys missing --workers 1 --mark-file";
-    let start = |mark: &str| tutti(dir.path(), &format!("{coordinator} {mark}"));
+    let coordinator =
+        "coordinator --credentials credentials --archive archive --data-dir data --keys missing --workers 1";
+    let start = |mark: &str| {
+        tutti(dir.path(), &format!("{coordinator} --api 127.0.0.1:0 --listen 127.0.0.1:0 --mark-file {mark}"))
+    };
     // Not even root can make a file in /proc.
     fails_saying(&mut start("/proc/mark"), "cannot write the --mark-file");
     for mark in ["link", "credentials"] {
