@@ -8,6 +8,9 @@
 
 **Fix.** Such a member reports no log. A cold start needs most members' logs, and the member replaces its journal only with a catalogue in which a ledger has been begun. Until then it says why it waits, and reads again every 3 s.
 
-**Test.** `journals_that_cannot_be_read_are_no_empty_disks_and_are_read_again` and `the_only_disk_with_a_ledger_keeps_its_files_while_its_journal_cannot_be_read`.
+**What failed.** At first a journal whose bytes were read, and were damaged, also reported no log. Two such members then stopped a sound third, and the fault harness's `archive-damaged` met that in CI.
+Damage is a fact and a failed read is not. So a damaged member now reports what is left, like an emptied one, and still follows no catalogue that lacks a ledger.
 
-**Cost.** With most journals damaged for good, an operator must move those folders aside.
+**Test.** `the_members_go_on_from_one_sound_journal_of_three`, `journals_that_cannot_be_read_are_no_empty_disks_and_are_read_again` and `the_only_disk_with_a_ledger_keeps_its_files_while_its_journal_cannot_be_read`.
+
+**Cost.** If most disks fail those reads for good, or every journal is damaged, an operator must move those folders aside.

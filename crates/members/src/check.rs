@@ -119,7 +119,7 @@ async fn ask_leader(boot: &Boot, to: u8) -> Option<(Log, u64)> {
 async fn ask_everyone(boot: &Boot, own: &Journal) -> Option<(Log, u64)> {
     let (boots, _) = reports(boot, false).await?;
     let (_, logs) = reports(boot, true).await.filter(|(again, _)| *again == boots)?;
-    let logs = boot.others().zip(logs).chain([(boot.number, own.readable_log())]);
+    let logs = boot.others().zip(logs).chain([(boot.number, own.surviving_log())]);
     let (numbers, logs): (Vec<u8>, Vec<Log>) = logs.filter_map(|(number, log)| Some((number, log?))).unzip();
     if logs.len() <= usize::from(boot.members / 2) {
         return wait(boot, own, if numbers.contains(&boot.number) { OTHERS_UNREADABLE } else { UNREADABLE }).await;

@@ -9,6 +9,7 @@
 //! A snapshot is written beside the journal, so appends do not wait for it. The journal is then replaced by one that
 //! names the snapshot, and holds only later entries. A torn or damaged journal is read up to its first bad frame, and is
 //! then just an old disk. One that does not even lead to its snapshot is *unreadable*, which is not the same as empty.
+//! If its reads have succeeded, it is damaged for good, and the member has forgotten. If one has failed, nothing is known.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -102,6 +103,7 @@ pub struct Journal {
     pub log: Mutex<Log>,
     /// Set until a start check replaces a journal that could not be read.
     is_unreadable: AtomicBool,
+    has_failed_read: bool,
     /// Raft bounds it: a leader waits for each append, and a member whose disk is hung takes no requests.
     queue: mpsc::UnboundedSender<Write>,
     /// The snapshots' files on the disk. The lock lets one snapshot be saved at a time.
@@ -111,7 +113,13 @@ pub struct Journal {
 impl Journal {
     /// Reads the disk, which has these files. Nothing may be appended before a [`Self::reset`].
     pub async fn open(boot: &Arc<Boot>, files: &[String]) -> Option<Result<Arc<Self>, LaterFormat>> {
-        let bytes = boot.read(JOURNAL.into()).await?.unwrap_or_default();
+        let mut has_failed_read = false;
+        let mut read = async |name: String| {
+            let (is_listed, bytes) = (files.contains(&name), boot.read(name).await?);
+            has_failed_read |= is_listed && bytes.is_err();
+            Some(bytes.unwrap_or_default())
+        };
+        let bytes = read(JOURNAL.into()).await?;
         let mut rest = match bytes.strip_prefix(MAGIC) {
             Some([FORMAT, _, rest @ ..]) => rest,
             Some(&[format, complement, ..]) if format == !complement => return Some(Err(LaterFormat(format))),
@@ -119,7 +127,7 @@ impl Journal {
         };
         let mut snapshot = None;
         if let Some(Record::Snapshot(number)) = unframe(&mut rest) {
-            snapshot = unframe(&mut &boot.read(snapshot_file(number)).await?.unwrap_or_default()[..]);
+            snapshot = unframe(&mut &read(snapshot_file(number)).await?[..]);
         }
         let has_snapshot = snapshot.is_some();
         let mut log = Log::after(snapshot.unwrap_or_default());
@@ -132,7 +140,13 @@ impl Journal {
         tokio::spawn(write_in_order(boot.clone(), writes));
         let snapshots = Vec::from_iter(files.iter().filter(|name| name.starts_with(SNAPSHOTS)).cloned()).into();
         let is_unreadable = (!has_snapshot && files.iter().any(|name| name == JOURNAL)).into();
-        Some(Ok(Arc::new(Self { boot: boot.clone(), log: log.tidied().into(), is_unreadable, queue, snapshots })))
+        let (boot, log) = (boot.clone(), log.tidied().into());
+        Some(Ok(Arc::new(Self { boot, log, is_unreadable, has_failed_read, queue, snapshots })))
+    }
+
+    /// All that the disk can still give, unless another read may give more.
+    pub fn surviving_log(&self) -> Option<Log> {
+        self.readable_log().or_else(|| (!self.has_failed_read).then(|| self.log.lock().tidied()))
     }
 
     /// What the disk holds, if that is known.

@@ -119,7 +119,7 @@ impl Member {
     pub async fn answer(&self, request: Request) -> Option<Reply> {
         let Storage { boot, journal, .. } = &self.storage;
         if let Request::Report { with_log } = request {
-            return Some(Reply::Report { boot: boot.id, log: with_log.then(|| journal.readable_log()).flatten() });
+            return Some(Reply::Report { boot: boot.id, log: with_log.then(|| journal.surviving_log()).flatten() });
         }
         (!boot.disk.is_hung()).then_some(())?;
         if let Request::Fetch(blob) = request {

@@ -27,6 +27,8 @@ pub enum Health {
     Short,
     Full,
     Hung,
+    /// Each read of a file fails.
+    Unreadable,
     /// Only the writes of snapshots hang.
     HungOnSnapshots,
 }
@@ -115,7 +117,8 @@ impl Store for Process {
     }
 
     async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault> {
-        Ok(self.step("", |drive, _| drive.files.get(name).cloned()).await)
+        let read = |drive: &mut Drive, health| (health != Health::Unreadable).then(|| drive.files.get(name).cloned());
+        self.step("", read).await.ok_or(Fault::Damaged)
     }
 
     async fn list(&self, _: &str) -> Result<Vec<String>, Fault> {

@@ -4,7 +4,7 @@ use tutti_members::Status;
 use tutti_members::parts::{Catalogue, Entry};
 use tutti_store::Store;
 
-use super::disk::Drive;
+use super::disk::{Drive, Health};
 use super::faults::{started, until_status};
 use super::oracle::*;
 use super::world::*;
@@ -126,13 +126,16 @@ fn two_ledgers_on_equally_many_disks_wait_for_the_operator() {
 
 #[test]
 fn journals_that_cannot_be_read_are_no_empty_disks_and_are_read_again() {
-    for unreadable in [&[0, 1, 2][..], &[0, 1]] {
+    for (unreadable, is_damaged) in [(&[0, 1, 2][..], true), (&[0, 1, 2], false), (&[0, 1], false)] {
         check(3, || async move {
             let real = Disks::with_ledger("real").await;
             let set_journal = |k, bytes| machine(k, |it| it.drive.files.insert("journal".into(), bytes));
             for &k in unreadable {
                 real.mount(k);
-                set_journal(k, "unreadable".into());
+                match is_damaged {
+                    true => drop(set_journal(k, "unreadable".into())),
+                    false => machine(k, |it| it.health = Health::Unreadable),
+                }
             }
             members().for_each(start);
             until_named("cannot be read", 3).await;
@@ -140,6 +143,7 @@ fn journals_that_cannot_be_read_are_no_empty_disks_and_are_read_again() {
             assert!(members().all(|k| problems[usize::from(k)].contains("aside") == unreadable.contains(&k)));
             real.expect();
             unreadable.iter().for_each(|&k| drop(set_journal(k, real.drives[usize::from(k)].files["journal"].clone())));
+            members().for_each(|k| machine(k, |it| it.health = Health::Well));
             assert_serves("real").await;
         });
     }
@@ -208,7 +212,6 @@ fn one_disk_with_a_snapshot_of_a_longer_branch_overwrites_no_others() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: two damaged journals stop the members")]
 fn the_members_go_on_from_one_sound_journal_of_three() {
     check(3, || async {
         let real = Disks::with_ledger("real").await;
@@ -216,7 +219,6 @@ fn the_members_go_on_from_one_sound_journal_of_three() {
         members().for_each(|k| real.mount(k));
         (0..2).for_each(|k| drop(machine(k, |it| it.drive.files.insert("journal".into(), "unreadable".into()))));
         members().for_each(start);
-        sleep_ms(60_000).await;
-        assert!(client().status().await.works(), "known issue: two damaged journals stop the members");
+        assert_serves("real").await;
     });
 }
