@@ -754,3 +754,8 @@ The circuits were tiny, the bucket was a mock, and the machine was crowded. The 
 | Speed, scale, workers' bytes and hiding | Not decided |
 
 Each broken promise has been fixed since, and has a page in [bugs](bugs/). The runs have not been repeated on the fixed code.
+
+## An hour behind a failing provider
+
+The wallet's wide test ran for an hour with seed 7, and its referee found nothing wrong. It made 3,301 steps, killed wallets 1,799 times and the other programs 567 times, and gave 78,756 calls to the node a fault.
+It ran before the later fixes of stopped deposits, of the search for an account, and of the sequencer's start. Only short runs have met those.
