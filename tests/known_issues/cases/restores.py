@@ -153,3 +153,17 @@ def a_lost_batch_that_is_sent_again_is_told_its_lost_id(control):
     answers = [cluster.insist(*upload, key=key).body]
     answers.append(json.loads(run(f"tutti submit batch --idempotency-key {key} {cluster.api}").out))
     return answers == [expected] * 2, f"sent again, it gets {answers}"
+
+
+@fixed
+def a_repeat_is_acknowledged_only_once_the_archive_has_the_body(control):
+    """The archive loses the body of a waiting batch just before its repeat. The control leaves the body there."""
+    cluster = Cluster().start(NO_WORKERS, workers=0)
+    upload = ("POST", "/v1/batches", cluster.generate())
+    need(cluster.insist(*upload, key="first").code == 202, "the batch is not saved")
+    files = need([path for path in Path("archive/chain/bodies").rglob("*") if path.is_file()], "there is no body")
+    for file in [] if control else files:
+        file.unlink()
+    answer = cluster.insist(*upload, key="first")
+    lacking = [file for file in files if not file.is_file()]
+    return answer.code == 202 and not lacking, f"the repeat gets {answer}, and the archive lacks {len(lacking)} files"

@@ -123,7 +123,9 @@ impl Delivery<'_> {
         let taking_batches = Vec::from_iter(sets.taking_batches());
         let split = self.fate.try_here(leader.term.epoch(), taking_batches.clone());
         let (ending, objection) = match leader.submit(upload.clone(), sets, split).await {
-            Ok(accepted) => return self.answered(repeat::answer(&upload.queue, accepted, lost_id)),
+            Ok(accepted) => {
+                return self.answered(repeat::answer(&self.call.node.ledger, &upload.queue, accepted, lost_id).await);
+            }
             Err(NotSaved::Unsealed(problem)) => return self.answered(problem),
             Err(NotSaved::InDoubt) => return Ending::Lost,
             Err(NotSaved::Deposed) => return Ending::Undelivered,
@@ -179,7 +181,7 @@ impl Delivery<'_> {
         };
         let answer = async {
             match Repeat::find(view.clone(), &upload.queue, &upload.terms).await? {
-                Some(repeat) => repeat.complete(&leader, &upload.sealed().await?).await,
+                Some(repeat) => repeat.complete(&self.call.node.ledger, &leader, &upload.sealed().await?).await,
                 None => Err(refusal(&view)),
             }
         };

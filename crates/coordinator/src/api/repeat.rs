@@ -7,7 +7,7 @@ use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use tokio::sync::Semaphore;
 use tutti_api::Acknowledgement;
-use tutti_ledger::{Error, View};
+use tutti_ledger::{Error, Ledger, View};
 use tutti_records::{
     Accepted, BatchId, DEFAULT_QUEUE, Digest, GivenId, QueueName, Request, Seed, Subject, Unmet, request_digest,
 };
@@ -62,14 +62,14 @@ impl<'a> Repeat<'a> {
     }
 
     /// The answer to an upload whose body has this digest. The view must be fresh.
-    pub fn answer(&self, digest: Digest) -> Answer<Response> {
+    pub async fn answer(&self, ledger: &Ledger, digest: Digest) -> Answer<Response> {
         let accepted = self.judge(digest);
         self.terms.check_intact()?;
-        answer(self.queue, accepted, self.lost_id)
+        answer(ledger, self.queue, accepted, self.lost_id).await
     }
 
     /// As [`Repeat::answer`], once the leader has saved what the ledger lacks of the upload.
-    pub async fn complete(mut self, leader: &Arc<Leader>, seal: &Seal) -> Answer<Response> {
+    pub async fn complete(mut self, ledger: &Ledger, leader: &Arc<Leader>, seal: &Seal) -> Answer<Response> {
         if let (Accepted::Repeat(id), Some(key)) = (self.judge(seal.digest), self.new_key()) {
             self.terms.check_intact()?;
             let saved = (id, request_digest(seal.digest, self.terms.rewinds()));
@@ -84,7 +84,7 @@ impl<'a> Repeat<'a> {
                 saved => saved??,
             }
         }
-        self.answer(seal.digest)
+        self.answer(ledger, seal.digest).await
     }
 
     fn new_key(&self) -> Option<&'a IdempotencyKey> {
@@ -120,9 +120,18 @@ pub(super) async fn lost_id(view: &View, queue: &str, terms: &Terms) -> Result<O
     Ok(lost)
 }
 
-pub(super) fn answer(queue: &str, accepted: Accepted, lost_id: Option<BatchId>) -> Answer<Response> {
+pub(super) async fn answer(
+    ledger: &Ledger,
+    queue: &str,
+    accepted: Accepted,
+    lost_id: Option<BatchId>,
+) -> Answer<Response> {
     match accepted {
-        Accepted::New(id) | Accepted::Repeat(id) => Ok(acknowledge(queue, id, lost_id)),
+        Accepted::New(id) => Ok(acknowledge(queue, id, lost_id)),
+        Accepted::Repeat(id) => {
+            ledger.secure(queue, id).await?;
+            Ok(acknowledge(queue, id, lost_id))
+        }
         Accepted::Conflict => {
             let detail = "this Idempotency-Key was used for another batch, or with another id or value of rewind; \
                           give each request a key of its own";

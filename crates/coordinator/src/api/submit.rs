@@ -92,7 +92,7 @@ async fn answer_repeat(call: &Call, uploads: &QueueUploads, terms: &Terms, body:
     };
     let repeat = Repeat::find(call.fresh().await?, &call.queue, terms).await?;
     call.check_intact()?;
-    repeat.ok_or_else(|| again("the ledger was restored while the batch came"))?.answer(digest)
+    repeat.ok_or_else(|| again("the ledger was restored while the batch came"))?.answer(&call.node.ledger, digest).await
 }
 
 /// Resolves once every id before this one has been given out.
