@@ -77,6 +77,12 @@ Crashes and hangs:
 
 Other broken promises:
 
+- [A repeat acknowledged a body that only one group had](../bugs/a-repeat-acknowledged-a-body-in-one-group.md)
+- [A backup that was cut short was served as an archive](../bugs/a-cut-backup-was-served.md)
+- [An archive with a leftover `backup-end` lost its last batch as `--from`](../bugs/a-leftover-end-cost-a-restore-its-last-batch.md)
+- [A backup wrote into its own archive through another mount](../bugs/a-backup-wrote-into-its-own-archive.md)
+- [Another ledger's mark cost a restore an acknowledged batch](../bugs/another-ledgers-mark-cost-a-restore-a-batch.md)
+- [A fork asked for a flag that it does not take](../bugs/a-fork-asked-for-a-flag-that-it-lacks.md)
 - [The repeat of a restore that had ended advised a new ledger](../bugs/repeated-restore-advised-a-new-ledger.md)
 - [After a restore from a backup, `last_pruned` counted outcomes that the archive still served](../bugs/restore-called-archived-outcomes-gone.md)
 - [An entry that was damaged just after it was written to the archive needed an operator](../bugs/fresh-state-could-not-be-vouched-for.md)

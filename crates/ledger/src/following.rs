@@ -220,7 +220,8 @@ async fn heed(node: &Arc<Node>, labelled: Labelled, own: Option<Option<Label>>) 
             "it holds another ledger than this coordinator's --data-dir; {advice}"
         )));
     }
-    if !node.is_surveyed.get() && is_backup(label, object::get(&*node.copies.archive, BACKUP_END).await?) {
+    let archive = &*node.copies.archive;
+    if !node.is_surveyed.get() && is_backup(archive, label, object::get(archive, BACKUP_END).await?).await? {
         return Err(Error::Unavailable(IS_BACKUP.into()));
     }
     // A later restore's label hides the disk's last entries, so those are recalled first.

@@ -30,6 +30,8 @@ pub const SET_ASIDE: &str = "chain/set-aside/";
 pub const EVIDENCE: &str = "chain/log/evidence/";
 /// In a backup, the confirmed entry up to which the backup is whole.
 pub const BACKUP_END: &str = "chain/backup-end";
+/// In a backup, shows that an update has begun since a restore.
+pub const BACKUP_RENEWED: &str = "chain/backup-renewed";
 /// These three belong to one mirror, and are never copied.
 pub const MIRROR_NUMBER: &str = "mirror-number";
 pub const HINTS: &str = "hints";

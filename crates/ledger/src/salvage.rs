@@ -15,8 +15,10 @@ use crate::copying::{Bounded, Check};
 use crate::entry::Entry;
 use crate::error::{Error, Result};
 use crate::label;
-use crate::layout::{self, Position, SET_ASIDE};
+use crate::layout::{self, BACKUP_END, Position, SET_ASIDE};
 use crate::node::Node;
+use crate::object::{self, Stored};
+use crate::survey::is_backup;
 use crate::tenure::Tenure;
 use crate::waiting::{PATIENCE, within};
 
@@ -29,6 +31,7 @@ pub async fn keep_salvaging<F: Future<Output = Result<Reply>>>(tenure: &Tenure, 
     if tenure.chain().label().era == 0 {
         return std::future::pending().await;
     }
+    node.spawn(delete_left_over(node.clone()));
     let given_before = tenure.chain().state().last_ids();
     loop {
         node.wants_search.set(false);
@@ -72,6 +75,21 @@ pub async fn keep_salvaging<F: Future<Output = Result<Reply>>>(tenure: &Tenure, 
         let _ = timeout(node.options.periods.tend, has_news).await;
         sleep(node.options.periods.heartbeat).await;
     }
+}
+
+/// Deletes the `backup-end` that an earlier release's restore has left in the archive. Any later term tries again.
+async fn delete_left_over(node: Arc<Node>) {
+    let archive = &*node.copies.archive;
+    let delete = async {
+        let end = object::get(archive, BACKUP_END).await?;
+        if !matches!(end, Stored::Absent)
+            && !is_backup(archive, label::get(archive).await?.of(node.copies.ledger()?)?, end).await?
+        {
+            archive.delete(BACKUP_END).await?;
+        }
+        Ok::<_, Error>(())
+    };
+    let _ = within(PATIENCE, delete).await;
 }
 
 /// A rival in one of the chain's own slots is set aside when its copy is tended, and is found there.

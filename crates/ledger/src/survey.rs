@@ -17,7 +17,7 @@ use crate::entry::{Entry, Mark, Slot, Taken};
 use crate::error::{Error, Result};
 use crate::evidence::{self, Evidence};
 use crate::label::{self, Label};
-use crate::layout::{self, BACKUP_END, LOG, Position};
+use crate::layout::{self, BACKUP_END, BACKUP_RENEWED, LOG, Position};
 use crate::log::Log;
 use crate::object::{self, Stored, decode};
 use crate::quorum::{MirrorSet, Needs};
@@ -62,7 +62,8 @@ impl Shown {
         let (labelled, markers, names, end) =
             try_join!(label::get(store), layout::markers(store), store.list(LOG), object::get(store, BACKUP_END))?;
         let (label, era) = (labelled.of(copies.ledger()?)?, markers.last().copied().unwrap_or(0));
-        Ok(Shown { is_backup: is_backup(label, end), ..Shown::read(store, label, era, &names, known).await? })
+        let is_backup = is_backup(store, label, end).await?;
+        Ok(Shown { is_backup, ..Shown::read(store, label, era, &names, known).await? })
     }
 
     pub async fn of_mirror(link: &MirrorLink, known: Option<Position>) -> Result<Shown> {
@@ -118,10 +119,16 @@ impl Shown {
     }
 }
 
-/// Whether a copy with this label and this `backup-end` is a backup. An earlier release's restore left that object behind.
-pub fn is_backup(label: Label, end: Stored) -> bool {
+/// Whether a copy with this label and this `backup-end` is a backup. An earlier release's restore left that object in the archive.
+pub async fn is_backup(store: &dyn Store, label: Label, end: Stored) -> Result<bool, Fault> {
     let is_past = |end: Mark| end.position.era < label.era;
-    !matches!(end, Stored::Absent) && !end.readable().and_then(|it| decode(&it.payload)).is_some_and(is_past)
+    match end {
+        Stored::Absent => Ok(false),
+        Stored::Readable(end) if decode(&end.payload).is_some_and(is_past) => {
+            object::is_taken(store, BACKUP_RENEWED).await
+        }
+        _ => Ok(true),
+    }
 }
 
 /// Whether the slot holds a sound entry of another position, as after a bad bit in a name. That hides no entry of this position.

@@ -17,12 +17,13 @@ use crate::copies::{ARCHIVE, Copies};
 use crate::copying::{Bounded, Check, Copying, Filled};
 use crate::entry::Mark;
 use crate::error::{Error, Result};
-use crate::layout::{self, BACKUP_END, LABEL, MIRROR_NUMBER, Position};
+use crate::label::Labelled;
+use crate::layout::{self, BACKUP_END, BACKUP_RENEWED, LABEL, MIRROR_NUMBER, Position};
 use crate::log::Log;
 use crate::object::{self, encode};
 use crate::pack::Pack;
 use crate::quorum::MirrorSet;
-use crate::survey::{Shown, Survey};
+use crate::survey::{Shown, Survey, is_backup};
 use crate::view::View;
 use crate::waiting::{PATIENCE, RETRY_PAUSE, within};
 
@@ -73,12 +74,16 @@ async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, whole_at: &mu
     let (mut survey, mut chain, is_current) = settled_end(copies, log, end).await?;
     // A reading that waits for a silent copy is old when it ends, and the bodies that waited then may be gone.
     let answering = &those_that_answered(copies, &survey);
-    if end.is_none() {
+    let is_claimed = end.is_some_and(|end| end.position.era >= chain.label().era);
+    if !is_claimed {
         refuse_own_copy(copies, &*out).await.map_err(|error| error.of(BACKUP))?;
     }
     // A place that has lost its label has been emptied, whatever was written there afterwards.
     if refuse_stranger(&survey, &chain, &*out, end).await.map_err(|error| error.of(BACKUP))? {
         *whole_at = None;
+    }
+    if !is_claimed {
+        claim(&*out, end).await.map_err(|error| error.of(BACKUP))?;
     }
     let check = if whole_at.is_some() { Check::Names } else { Check::Contents };
     if [end, *whole_at] == [Some(chain.head()); 2] {
@@ -100,6 +105,9 @@ async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, whole_at: &mu
         let (later_survey, later, _) = settled_end(answering, log, end).await?;
         if later.head() == chain.head() {
             break;
+        }
+        if later.label() != chain.label() {
+            claim(&*out, end).await.map_err(|error| error.of(BACKUP))?;
         }
         (survey, chain) = (later_survey, later);
     }
@@ -226,7 +234,12 @@ fn may_hold(survey: &Survey, slot: Position) -> MirrorSet {
 
 /// Refuses the archive and the mirrors, however they are spelled.
 async fn refuse_own_copy(copies: &Copies, out: &dyn Store) -> Result<()> {
-    if out.get(LABEL).await?.is_none() {
+    let is_no_copy = match crate::label::get(out).await? {
+        Labelled::Absent => true,
+        Labelled::Damaged => false,
+        Labelled::As { label, .. } => is_backup(out, label, object::get(out, BACKUP_END).await?).await?,
+    };
+    if is_no_copy {
         return Ok(());
     }
     out.put(PROBE, Bytes::new()).await?;
@@ -235,6 +248,12 @@ async fn refuse_own_copy(copies: &Copies, out: &dyn Store) -> Result<()> {
     if in_archive?.is_some() || out.get(MIRROR_NUMBER).await?.is_some() {
         return Err(Error::Refused("--out is one of the ledger's own copies; give another place".into()));
     }
+    Ok(())
+}
+
+/// Shows `out` to be a backup before it gets an entry or a later label, so that an update which is cut short leaves no archive.
+async fn claim(out: &dyn Store, end: Option<Mark>) -> Result<()> {
+    out.create(if end.is_some() { BACKUP_RENEWED } else { BACKUP_END }, object::wrap(&[])).await?;
     Ok(())
 }
 

@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::try_join;
 use tutti_records::{Edit, LastIds, LedgerId};
 use tutti_store::{Fault, Store};
 
@@ -18,8 +17,8 @@ use crate::error::{Error, Result};
 use crate::evidence::{self, Evidence};
 use crate::indexes::Indexes;
 use crate::label::{self, Label};
-use crate::layout::{self, BACKUP_END, MIRROR_NUMBER, Position};
-use crate::object::{self, Stored, decode, is_taken};
+use crate::layout::{self, MIRROR_NUMBER, Position};
+use crate::object::{self, Stored, decode};
 use crate::quorum::MirrorSet;
 use crate::sources::Sources;
 
@@ -33,7 +32,7 @@ pub struct Gathered {
     pub era: u64,
     /// Each one's name, and its last entry.
     pub ends: Vec<(String, Option<Position>)>,
-    /// The entries that an archive has in their slots.
+    /// The entries that an archive or a backup has in their slots.
     archived: Vec<Mark>,
     evidence: Vec<Evidence>,
     labels: Vec<(String, Label)>,
@@ -48,6 +47,9 @@ pub struct Reading {
     pub all: Gathered,
     ledger: LedgerId,
     confirmed: BTreeSet<Mark>,
+    /// Other ledgers' entries, and their parents. Their positions say nothing of this ledger's.
+    foreign: BTreeSet<Mark>,
+    is_fork: bool,
 }
 
 /// A whole chain that a restore may keep.
@@ -72,12 +74,11 @@ impl Gathered {
             // It may be a mirror's disk or an archive, whose last entry clients may have heard of.
             let name = format!("backup {nth}");
             let strict = Strict::unless_lost(copies, name.clone(), store.clone());
-            let kind = try_join!(object::get(&*strict, MIRROR_NUMBER), is_taken(&*strict, BACKUP_END));
-            let (number, is_backup) = kind.map_err(|fault| Error::from(fault).of(&name))?;
-            let is_archive = !is_backup && matches!(number, Stored::Absent);
+            let number = object::get(&*strict, MIRROR_NUMBER).await.map_err(|fault| Error::from(fault).of(&name))?;
+            let is_mirror = !matches!(number, Stored::Absent);
             let mirror = number.readable().and_then(|opened| decode(&opened.payload));
             let held = all.add(name, mirror, store.clone(), copies).await?;
-            all.archived.extend(held.into_iter().filter(|_| is_archive));
+            all.archived.extend(held.into_iter().filter(|_| !is_mirror));
             if all.labels.len() < nth {
                 return Err(Error::Refused(format!("backup {nth} holds no ledger; check --from")));
             }
@@ -138,7 +139,9 @@ impl Reading {
             agree(&all.labels)?.ok_or_else(|| Error::Refused(format!("no copy holds a ledger; {BEGIN_ANEW}")))?;
         let (sources, confirmed) = (Sources::new(all.stores.clone(), copies.pack_entries), all.pool.confirmed());
         let copies = copies.only(read).of_ledger(label.ledger).with_stand_ins(label);
-        Ok(Reading { copies, sources, all, ledger: label.ledger, confirmed })
+        let foreign = all.pool.entries.values().filter(|entry| entry.ledger != label.ledger);
+        let foreign = foreign.flat_map(|entry| entry.parent.into_iter().chain([entry.mark])).collect();
+        Ok(Reading { copies, sources, all, ledger: label.ledger, confirmed, foreign, is_fork })
     }
 
     /// The chain to keep, and any longer one that an earlier restore has passed over. With `is_proving`, the operator has said
@@ -166,11 +169,18 @@ impl Reading {
         if let Some(other) = passed_over.as_ref().filter(|other| {
             !latest.state().last_ids().covers(&other.state().last_ids())
                 && other.state().restores().iter().any(|restore| !latest.state().restores().contains(restore))
-        }) {
+        }) && !self.is_fork
+        {
             return Err(two_histories(&latest, other.head(), Some(other)));
         }
-        self.refuse_conflict(&kept.chain).await?;
+        if !self.is_fork {
+            self.refuse_conflict(&kept.chain).await?;
+        }
         if let Some(longer) = kept.undecided.filter(|longer| longer.has(kept.chain.head()) == Some(true)) {
+            // A fork has no client yet, who could know an id as another batch's.
+            if self.is_fork {
+                return Ok((longer, passed_over));
+            }
             return Err(Error::Refused(format!(
                 "too few copies are left to tell whether clients heard of the entry {}. Bring back another copy. Or keep that \
                  entry with --at {} if its client had its answer, and otherwise give it up with --at {}",
@@ -244,7 +254,7 @@ impl Reading {
 
     fn marks_at(&self, position: Position) -> impl Iterator<Item = Mark> {
         let (first, last) = (Mark { position, hash: [0; 32] }, Mark { position, hash: [0xff; 32] });
-        self.all.pool.entries.range(first..=last).map(|(&mark, _)| mark)
+        self.all.pool.entries.range(first..=last).map(|(&mark, _)| mark).filter(|mark| !self.foreign.contains(mark))
     }
 
     /// The entry, and those before it as far as the pool shows them.
@@ -262,7 +272,9 @@ impl Reading {
         let verdict = |entry: &Arc<Entry>| {
             let (position, edits) = (entry.position(), entry.edits());
             let is_rival = |other: &Mark| {
-                (other.position == position || other.position.era > position.era) && chain.has(*other) != Some(true)
+                (other.position == position || other.position.era > position.era)
+                    && chain.has(*other) != Some(true)
+                    && !self.foreign.contains(other)
             };
             let is_lacking = |other: &Mark| other.position >= position && chain.has(*other) != Some(true);
             // A takeover would keep the archive's entry, unless a confirmed one shows that the archive has gone back. A batch
@@ -285,7 +297,8 @@ impl Reading {
 
     /// The entries that anything shows to be confirmed, though they may be in no copy.
     fn known_marks(&self) -> impl Iterator<Item = &Mark> {
-        self.confirmed.iter().chain(self.all.evidence.iter().map(|evidence| &evidence.mark))
+        let evidence = self.all.evidence.iter().filter(|evidence| evidence.ledger == self.ledger);
+        self.confirmed.difference(&self.foreign).chain(evidence.map(|evidence| &evidence.mark))
     }
 
     /// Whether nobody has led from this era on. No client has then heard that an id is lost, and sent its batch again.
@@ -298,8 +311,7 @@ impl Reading {
     async fn refuse_conflict(&self, chain: &Chain) -> Result<()> {
         let entries = &self.all.pool.entries;
         let is_beneath = |mark: &&Mark| mark.position <= chain.position() && mark.position.era >= chain.label().era;
-        let foreign = entries.values().filter(|entry| entry.ledger != self.ledger);
-        let mut checked = BTreeSet::from_iter(foreign.filter_map(|entry| entry.parent));
+        let mut checked = self.foreign.clone();
         for &mark in self.confirmed.iter().filter(is_beneath).rev() {
             if !checked.contains(&mark) && !self.sources.is_on(chain, mark).await? {
                 let other = self.sources.trace(mark, &[], &Vec::from_iter(entries.values().cloned())).await;
@@ -316,7 +328,8 @@ impl Reading {
         let lost = Vec::from_iter(self.all.pool.damaged.iter().copied().filter(is_lost));
         for position in lost.iter().filter(|_| !self.copies.has_lost_mirrors) {
             for ((name, _), store) in self.all.ends.iter().zip(&self.all.stores) {
-                let is_sound = Slot::get(&**store, *position).await?.slot().is_some();
+                let is_sound =
+                    Slot::get(&**store, *position).await?.slot().is_some_and(|it| it.entry.ledger == self.ledger);
                 if is_sound || store.get(&position.name()).await == Err(Fault::Damaged) {
                     return Err(Strict::fault(name, &position.name()).into());
                 }

@@ -3,6 +3,7 @@
 mod backups;
 mod bodies;
 mod damage;
+mod disguises;
 mod elections;
 mod evidence;
 mod forgetting;
@@ -15,6 +16,7 @@ mod outages;
 mod packs;
 mod pauses;
 mod recoveries;
+mod repeats;
 mod restores;
 mod rig;
 mod strangers;

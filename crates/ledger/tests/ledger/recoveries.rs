@@ -351,3 +351,47 @@ async fn a_copy_that_is_given_as_a_backup_keeps_its_last_batch_as_it_would_in_it
         assert_eq!(term.view().body(QUEUE, 1).await, Ok(("one".into(), SEED)));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_fork_asks_nothing_about_the_last_entry_of_a_killed_mirror() {
+    let (live, term) = Rig::led(3).await;
+    live.whole().await;
+    save(&term, "one").await.unwrap();
+    let fork = Wishes { fork: Some((LedgerId { made_ms: 2, random: 2 }, 1)), now_ms: 5, ..Wishes::default() };
+    let rig = Rig::stopped(1, 4);
+    let term = rig.restore(&[&Disk::holding(kill(&live).1)], fork).await.unwrap();
+    assert_eq!(term.view().body(QUEUE, 1).await, Ok(("one".into(), SEED)));
+}
+
+/// The other ledger is longer. It shows in a mark, or in a slot that its leader filled before it saw the label.
+#[tokio::test(start_paused = true)]
+async fn what_another_ledger_has_left_costs_a_restore_no_batch() {
+    let (mut other, mark) = (Rig::stopped(1, 256), Arc::<Disk>::default());
+    admin::init(&other.copies(), LedgerId { made_ms: 2, random: 2 }, 1, None).await.unwrap();
+    (other.options.mark, other.options.mark_name) = (Some(mark.clone() as _), "mark".into());
+    other.start_all();
+    let term = other.lead(0).await;
+    add_queue(&term, QUEUE).await;
+    prove(&term, 1..=6).await;
+    other.whole().await;
+    other.stop_all();
+    for slots_ahead in [None, Some(0), Some(1)] {
+        let (mut rig, term) = Rig::led(1).await;
+        rig.whole().await;
+        save(&term, "one").await.unwrap();
+        rig.put_back(&[rig.archive.snapshot(), Snapshot::new()]);
+        if let Some(ahead) = slots_ahead {
+            let last = rig.archive.names("log/").pop().unwrap();
+            let stray = other.archive.snapshot().into_iter().filter(|(name, _)| *name > last).nth(ahead);
+            rig.archive.edit(|objects| objects.extend(stray));
+        } else {
+            (rig.options.mark, rig.options.mark_name) = (Some(mark.clone() as _), "mark".into());
+            rig.start_all();
+            until("the evidence", async || !rig.archive.names("log/evidence").is_empty()).await;
+            rig.stop_all();
+            rig.options.mark = None;
+        }
+        let term = rig.restore(&[], proving(6)).await.unwrap();
+        assert_eq!(term.view().body(QUEUE, 1).await, Ok(("one".into(), SEED)), "{slots_ahead:?}");
+    }
+}
