@@ -7,9 +7,9 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::try_join_all;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use tutti_records::{BodyRef, Digest, UploadId};
-use tutti_store::{BODIES, Fault, Store};
+use tutti_store::{BODIES, Committed, Fault, Store};
 
 use crate::body::{CHUNKS_AT_ONCE, Seal};
 use crate::chain::Chain;
@@ -25,7 +25,7 @@ use crate::waiting::within;
 
 /// How long one call to the copy may take.
 const CALL_MAX: Duration = Duration::from_secs(60);
-const DELETES_AT_ONCE: usize = 16;
+const DELETES_IN_A_CALL: usize = 256;
 /// A pack has about 100 kB, and at most 32 MiB.
 const PACKS_AT_ONCE: usize = 8;
 
@@ -403,8 +403,7 @@ impl<'a> Copying<'a> {
     }
 
     pub async fn delete(&self, names: impl Iterator<Item = String>) -> Result<(), Fault> {
-        let deletes = stream::iter(Vec::from_iter(names)).map(|name| async move { self.target.delete(&name).await });
-        deletes.buffer_unordered(DELETES_AT_ONCE).try_collect().await
+        self.target.delete_all(names.collect()).await
     }
 }
 
@@ -435,5 +434,20 @@ impl Store for Bounded {
 
     async fn delete(&self, name: &str) -> Result<(), Fault> {
         within(CALL_MAX, self.0.delete(name)).await
+    }
+
+    async fn stage(&self, name: &str, bytes: Bytes) -> Result<bool, Fault> {
+        within(CALL_MAX, self.0.stage(name, bytes)).await
+    }
+
+    async fn commit(&self, folder: &str, staged: Vec<String>, last: Vec<(String, Bytes)>) -> Result<Committed, Fault> {
+        within(CALL_MAX, self.0.commit(folder, staged, last)).await
+    }
+
+    async fn delete_all(&self, names: Vec<String>) -> Result<(), Fault> {
+        for some in names.chunks(DELETES_IN_A_CALL) {
+            within(CALL_MAX, self.0.delete_all(some.to_vec())).await?;
+        }
+        Ok(())
     }
 }

@@ -321,4 +321,8 @@ impl Store for Mending {
     async fn delete(&self, name: &str) -> Result<(), Fault> {
         self.store.delete(name).await
     }
+
+    async fn delete_all(&self, names: Vec<String>) -> Result<(), Fault> {
+        self.store.delete_all(names).await
+    }
 }

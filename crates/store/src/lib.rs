@@ -26,6 +26,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
@@ -40,6 +42,8 @@ pub const BODIES: &str = "chain/bodies/";
 
 /// A disk refuses a body that would leave less than this free, so that the log can go on and free the bodies that wait.
 pub const RESERVE_BYTES: u64 = 192 << 20;
+
+const DELETES_AT_ONCE: usize = 16;
 
 /// Named objects. A name is a relative path, with `/` between its parts.
 ///
@@ -61,6 +65,42 @@ pub trait Store: Send + Sync {
     }
     /// Deletes the object, if there is one. A power cut may bring it back.
     async fn delete(&self, name: &str) -> Result<(), Fault>;
+
+    /// Hands over a part of a body, as [`Store::create`] would. But a store may put off the sync until the next
+    /// [`Store::commit`] of the part's folder, and may forget the part until then. If it shows such a part, a `create` or a `put`
+    /// in that folder syncs the part too.
+    async fn stage(&self, name: &str, bytes: Bytes) -> Result<bool, Fault> {
+        self.create(name, bytes).await
+    }
+    /// Creates the `last` parts of the body in `folder`, and syncs them with those that were `staged` before this call.
+    async fn commit(&self, folder: &str, staged: Vec<String>, last: Vec<(String, Bytes)>) -> Result<Committed, Fault> {
+        let creates = try_join_all(last.iter().map(|(name, bytes)| self.create(name, bytes.clone())));
+        let list = async { if staged.is_empty() { Ok(Vec::new()) } else { self.list(folder).await } };
+        let (are_new, held) = futures::try_join!(creates, list)?;
+        Ok(Committed::new(are_new, staged, &held))
+    }
+    /// Deletes each of these objects. A store may do that with one write.
+    async fn delete_all(&self, names: Vec<String>) -> Result<(), Fault> {
+        let deletes = stream::iter(names).map(|name| async move { self.delete(&name).await });
+        deletes.buffer_unordered(DELETES_AT_ONCE).try_collect().await
+    }
+}
+
+/// What a [`Store::commit`] has found.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Committed {
+    /// For each of the last parts, whether its name was free.
+    pub are_new: Vec<bool>,
+    /// The staged parts that the store has forgotten. All the others are durable.
+    pub lacking: Vec<String>,
+}
+
+impl Committed {
+    /// `held` lists the durable parts, in order.
+    pub fn new(are_new: Vec<bool>, mut staged: Vec<String>, held: &[String]) -> Self {
+        staged.retain(|name| held.binary_search(name).is_err());
+        Self { are_new, lacking: staged }
+    }
 }
 
 /// Something that answers calls: a mirror or a member, in this process or in another.
