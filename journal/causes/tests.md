@@ -25,3 +25,4 @@ The tests:
 - [A test waited for the check of a batch that had been proven](../bugs/test-of-deaths-lost-its-batch.md)
 - [The harness took a due 429 for a broken promise](../bugs/harness-dated-a-burst-from-its-uploads-start.md)
 - [The harness counted through 1.8 trillion epochs](../bugs/harness-counted-through-every-epoch.md)
+- [A file stayed locked after its holder had dropped it](../bugs/lock-outlived-its-holder.md)

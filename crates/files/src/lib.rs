@@ -9,6 +9,7 @@
 //! | write such a file in parts, and name it at the end | [`Draft`] |
 //! | read text or JSON that a person or another program wrote | [`text`], [`json`] |
 //! | learn whether a file is there | [`exists`], [`look`], [`entries`], or [`found`] around another call |
+//! | hold a lock that must be free as soon as it is dropped | [`Held`] |
 //! | tell a pipe's end from its writer's death | [`Ending`] |
 //!
 //! After a crash, a power cut or a full disk, a file holds its old contents or the new, whole. A user's symbolic link
@@ -34,6 +35,7 @@ mod apart;
 mod durable;
 mod ending;
 mod error;
+mod held;
 pub mod json;
 mod names;
 mod output;
@@ -48,6 +50,7 @@ pub use durable::{
 };
 pub use ending::{END_MARK, Ending, Piece, Progress};
 pub use error::Error;
+pub use held::Held;
 pub use names::{folder_of, follow_links, place_of};
 pub use output::{Output, Sink, is_standard_output_discarded};
 pub use presence::{Unknown, entries, exists, found, is_dir, is_file, look};

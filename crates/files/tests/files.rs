@@ -143,3 +143,15 @@ fn a_draft_has_its_name_only_once_it_is_whole_and_replaces_one_that_a_crash_left
     assert_eq!(names_in(&dir), ["kept"]);
     assert!(fs::read(dir.join("kept")).unwrap() == [vec![1; 1 << 20], vec![2]].concat());
 }
+
+#[test]
+fn a_lock_ends_with_its_holder_though_a_copy_of_its_descriptor_is_open() {
+    let (_folder, dir) = folder();
+    let open = || tutti_files::Held::from(fs::File::create(dir.join("lock")).unwrap());
+    let held = open();
+    held.lock().unwrap();
+    let _as_in_a_child = held.try_clone().unwrap();
+    assert!(open().try_lock().is_err());
+    drop(held);
+    open().try_lock().unwrap();
+}

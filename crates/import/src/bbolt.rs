@@ -15,6 +15,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 use bytes::{Buf, Bytes};
+use tutti_files::Held;
 
 use crate::error::Flaw;
 
@@ -35,7 +36,7 @@ pub struct Span {
 }
 
 pub struct Bbolt {
-    file: File,
+    file: Held,
     page_bytes: u64,
     buckets: Span,
 }
@@ -44,7 +45,7 @@ type Visit<'a> = &'a mut dyn FnMut(Bytes, Span) -> Result<(), Flaw>;
 
 impl Bbolt {
     /// The two first pages are written in turn. The later one may be the damaged one, so both must be whole.
-    pub fn open(file: File) -> Result<Self, Flaw> {
+    pub fn open(file: Held) -> Result<Self, Flaw> {
         let first = top_page(&file, 0)?;
         let second = top_page(&file, first.1)?;
         let (_, page_bytes, buckets) = if first.0 > second.0 { first } else { second };

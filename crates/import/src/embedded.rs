@@ -88,6 +88,13 @@ impl Overlay {
     }
 }
 
+/// As for [`tutti_files::Held`], closing the file might leave it locked.
+impl Drop for Overlay {
+    fn drop(&mut self) {
+        let _ends_at_the_last_close = self.file.close();
+    }
+}
+
 impl StorageBackend for Overlay {
     fn len(&self) -> Result<u64, BackendError> {
         Ok(self.changes().length)

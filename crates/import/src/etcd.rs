@@ -10,6 +10,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use prost::Message;
+use tutti_files::Held;
 
 use crate::bbolt::Bbolt;
 use crate::error::Flaw;
@@ -39,7 +40,7 @@ struct Index {
 
 /// `None` if the file has never held a ledger.
 pub fn open(name: &str, path: &Path) -> Result<Option<Old>, Flaw> {
-    let file = File::open(path)?;
+    let file = Held::from(File::open(path)?);
     // The lock keeps etcd out. That cannot run on a file system that has no locks.
     if let Err(TryLockError::WouldBlock) = file.try_lock_shared() {
         return Err(Flaw::InUse);

@@ -4,7 +4,7 @@ use std::fs::{File, TryLockError};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 
-use tutti_files::{follow_links, found};
+use tutti_files::{Held, follow_links, found};
 
 use crate::FileError;
 
@@ -13,7 +13,7 @@ use crate::FileError;
 /// The lock is on `STATE.lock`, since the state's own file may be replaced.
 pub struct StateFile {
     path: PathBuf,
-    lock: File,
+    lock: Held,
 }
 
 impl StateFile {
@@ -36,9 +36,9 @@ impl StateFile {
 
     /// Waits until nobody has the state, and keeps them out until the file that it gives is dropped. It writes nothing,
     /// since a backup may be read-only. So it gives no file if no command has ever had the state.
-    pub(crate) fn hold_still(path: &Path) -> Result<Option<File>, FileError> {
+    pub(crate) fn hold_still(path: &Path) -> Result<Option<Held>, FileError> {
         let path = own_name(path)?.with_added_extension("lock");
-        match File::open(&path).and_then(|lock| lock.lock_shared().map(|()| lock)) {
+        match File::open(&path).and_then(|lock| lock.lock_shared().map(|()| lock.into())) {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
             lock => lock.map(Some).map_err(|error| FileError::Read { path, error }),
         }
@@ -59,7 +59,7 @@ impl StateFile {
     fn open(path: &Path) -> Result<Self, FileError> {
         let path = own_name(path)?;
         let lock_path = path.with_added_extension("lock");
-        let lock = File::options().create(true).append(true).open(&lock_path);
+        let lock = File::options().create(true).append(true).open(&lock_path).map(Held::from);
         Ok(StateFile { path, lock: lock.map_err(|error| FileError::Write { path: lock_path, error })? })
     }
 }

@@ -328,7 +328,7 @@ fn a_block_that_is_cancelled_after_a_restore_is_sent_again() {
     drop(running);
     kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
     eventually("the coordinator has ended", || {
-        fs::File::open(dir.join("data/coordinator-0/lock")).unwrap().try_lock().is_ok()
+        tutti_files::Held::from(fs::File::open(dir.join("data/coordinator-0/lock")).unwrap()).try_lock().is_ok()
     });
     succeeds(ledger("backup --out backup"));
     lose_every_copy(dir);
@@ -361,7 +361,7 @@ fn a_pending_rewind_waits_for_a_restored_cluster_to_catch_up() {
     drop(running);
     kill_process(Pid::from_raw(node["pid"].as_i64().unwrap() as i32).unwrap(), Signal::KILL).unwrap();
     eventually("the coordinator has ended", || {
-        fs::File::open(dir.join("data/coordinator-0/lock")).unwrap().try_lock().is_ok()
+        tutti_files::Held::from(fs::File::open(dir.join("data/coordinator-0/lock")).unwrap()).try_lock().is_ok()
     });
     succeeds(ledger("backup --out backup"));
     let coordinator = start_coordinator();

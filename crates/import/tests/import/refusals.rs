@@ -178,3 +178,27 @@ async fn damage_to_a_file_is_refused_or_does_no_harm() {
         assert_says(fixture.refusal(&from).await, "is damaged");
     }
 }
+
+/// A child that another thread is starting has a copy of every descriptor, until its own program begins.
+#[tokio::test]
+async fn a_ledger_is_free_as_soon_as_its_import_ends_though_children_are_starting() {
+    let (embedded, replicated) = (Fixture::of("embedded"), Fixture::of("replicated"));
+    let running = std::sync::Arc::new(());
+    let starters = Vec::from_iter((0..4).map(|_| {
+        let running = std::sync::Arc::downgrade(&running);
+        std::thread::spawn(move || {
+            while running.strong_count() > 0 {
+                std::process::Command::new("true").status().unwrap();
+            }
+        })
+    }));
+    for _ in 0..40 {
+        embedded.import(&embedded.all()).await.unwrap();
+        redb::Database::open(embedded.path("data/coordinator-0/ledger.redb")).unwrap();
+        replicated.import(&replicated.all()).await.unwrap();
+        let etcd = File::open(replicated.path("data/ledger-1/etcd/member/snap/db")).unwrap();
+        tutti_files::Held::from(etcd).try_lock().unwrap();
+    }
+    drop(running);
+    starters.into_iter().for_each(|starter| starter.join().unwrap());
+}

@@ -110,7 +110,7 @@ pub fn it_waits_for_whoever_holds_the_state() {
     assert_eq!([0, 1].map(|nonce| api.takes(&payment(1, 0, 1, nonce))), [1, 2]);
     sandbox.wait_for_a_look();
     assert!(fs::read(sandbox.path("state")).unwrap() == before);
-    drop(held);
+    held.unlock().unwrap();
     says("saved block=1");
 }
 
