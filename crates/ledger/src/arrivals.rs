@@ -1,11 +1,12 @@
 //! Shows a coordinator each chunk that its mirror is sent, so that it has a body before the body is saved.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use tutti_records::UploadId;
-use tutti_store::{Fault, Store};
+use tutti_store::{Fault, Page, Store};
 
 use crate::{layout, object};
 
@@ -51,6 +52,14 @@ impl<F: Fn(Chunk) + Send + Sync> Store for Watched<F> {
 
     async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
         self.disk.list(prefix).await
+    }
+
+    async fn list_page(&self, page: Page<'_>, silence_max: Duration) -> Result<Vec<String>, Fault> {
+        self.disk.list_page(page, silence_max).await
+    }
+
+    async fn has_each(&self, names: &[String], silence_max: Duration) -> Result<Vec<bool>, Fault> {
+        self.disk.has_each(names, silence_max).await
     }
 
     async fn delete(&self, name: &str) -> Result<(), Fault> {

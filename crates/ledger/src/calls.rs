@@ -1,17 +1,20 @@
 //! The calls that a mirror answers, and a caller's link to one mirror.
 
+use std::slice;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tutti_records::LedgerId;
-use tutti_store::{Endpoint, Fault, Lane, Store};
+use tutti_store::{Endpoint, Fault, Lane, Page, Store};
 
 use crate::heartbeat::{Heartbeat, Known};
 use crate::label::Label;
 use crate::layout::Position;
 use crate::object::{decode, encode};
+use crate::waiting::within;
 
 /// A mirror refuses a call that is meant for another number or another ledger. Without a ledger, a call may only read.
 #[derive(Serialize, Deserialize)]
@@ -37,6 +40,25 @@ pub enum Call {
     List(String),
     Delete(String),
     Relay(Vec<Bytes>),
+    ListPage {
+        prefix: String,
+        after: String,
+        last: Option<String>,
+        names_max: usize,
+    },
+    HasEach(Vec<String>),
+}
+
+impl Call {
+    /// The objects and the folders that the call names.
+    pub fn names(&self) -> &[String] {
+        match self {
+            Call::Create(name, _) | Call::Put(name, _) | Call::Get(name) | Call::Delete(name) => slice::from_ref(name),
+            Call::List(prefix) | Call::ListPage { prefix, .. } => slice::from_ref(prefix),
+            Call::HasEach(names) => names,
+            Call::Append { .. } | Call::Head | Call::Beat(_) | Call::Relay(_) => &[],
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,6 +70,7 @@ pub enum Answer {
     Done,
     Object(Option<Bytes>),
     Names(Vec<String>),
+    Has(Vec<bool>),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -180,6 +203,28 @@ impl Store for MirrorLink {
 
     async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
         if let Answer::Names(names) = self.ask(Call::List(prefix.into())).await? { Ok(names) } else { Err(garbled()) }
+    }
+
+    /// During an upgrade, a mirror may know neither this call nor the next. It lists everything instead.
+    async fn list_page(&self, page: Page<'_>, silence_max: Duration) -> Result<Vec<String>, Fault> {
+        let (after, last, names_max) = (page.after.into(), page.last.map(String::from), page.names_max);
+        let call = Call::ListPage { prefix: page.prefix.into(), after, last, names_max };
+        let names = match within(silence_max, self.ask(call)).await {
+            Ok(Answer::Names(names)) => names,
+            Err(fault) if fault != garbled() => return Err(fault),
+            _ => self.list_within(page.prefix, silence_max).await?,
+        };
+        Ok(names.into_iter().filter(|name| page.spans(name)).take(names_max).collect())
+    }
+
+    async fn has_each(&self, names: &[String], silence_max: Duration) -> Result<Vec<bool>, Fault> {
+        let Some(page) = Page::around(names) else { return Ok(Vec::new()) };
+        let listed = match within(silence_max, self.ask(Call::HasEach(names.to_vec()))).await {
+            Ok(Answer::Has(has)) if has.len() == names.len() => return Ok(has),
+            Err(fault) if fault != garbled() => return Err(fault),
+            _ => self.list_page(page, silence_max).await?,
+        };
+        Ok(names.iter().map(|name| listed.binary_search(name).is_ok()).collect())
     }
 
     async fn delete(&self, name: &str) -> Result<(), Fault> {

@@ -165,7 +165,8 @@ impl Answers for Emptied {
             Call::Append { .. } => Answer::Appended(Appended::Yes),
             Call::Create(..) => Answer::Created(true),
             Call::Get(_) => Answer::Object(None),
-            Call::List(_) => Answer::Names(Vec::new()),
+            Call::List(_) | Call::ListPage { .. } => Answer::Names(Vec::new()),
+            Call::HasEach(names) => Answer::Has(vec![false; names.len()]),
             Call::Beat(_) | Call::Put(..) | Call::Delete(_) | Call::Relay(_) => Answer::Done,
         })
     }

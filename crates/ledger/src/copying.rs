@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use tutti_records::{BodyRef, Digest, UploadId};
-use tutti_store::{BODIES, Committed, Fault, Store};
+use tutti_store::{BODIES, Committed, Fault, Page, Store};
 
 use crate::body::{CHUNKS_AT_ONCE, Seal};
 use crate::chain::Chain;
@@ -430,6 +430,14 @@ impl Store for Bounded {
 
     async fn list_within(&self, prefix: &str, silence_max: Duration) -> Result<Vec<String>, Fault> {
         self.0.list_within(prefix, silence_max.min(CALL_MAX)).await
+    }
+
+    async fn list_page(&self, page: Page<'_>, silence_max: Duration) -> Result<Vec<String>, Fault> {
+        self.0.list_page(page, silence_max.min(CALL_MAX)).await
+    }
+
+    async fn has_each(&self, names: &[String], silence_max: Duration) -> Result<Vec<bool>, Fault> {
+        self.0.has_each(names, silence_max.min(CALL_MAX)).await
     }
 
     async fn delete(&self, name: &str) -> Result<(), Fault> {

@@ -14,7 +14,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use tutti_store::{BODIES, Fault, Store};
+use tutti_store::{BODIES, Fault, Page, Store};
 
 use crate::calls::{Addressed, Answer, Answers, Appended, Call, Head, Life};
 use crate::entry::{Entry, Mark, Slot, Taken};
@@ -231,16 +231,18 @@ impl Answers for Mirror {
         if own.zip(ledger).is_some_and(|(own, ledger)| own != ledger) {
             return Err(another_ledger());
         }
-        if let Call::Create(name, _) | Call::Put(name, _) | Call::Get(name) | Call::List(name) | Call::Delete(name) =
-            &call
-            && (!name.starts_with(CHAIN) || name.contains(".."))
-        {
+        if call.names().iter().any(|name| !name.starts_with(CHAIN) || name.contains("..")) {
             return Err(Fault::Down("the name is not in the ledger".into()));
         }
         Ok(match call {
             Call::Head => Answer::Head(head),
             Call::Get(name) => Answer::Object(self.disk.get(&name).await?),
             Call::List(prefix) => Answer::Names(self.disk.list(&prefix).await?),
+            Call::ListPage { prefix, after, last, names_max } => {
+                let page = Page { prefix: &prefix, after: &after, last: last.as_deref(), names_max };
+                Answer::Names(self.disk.list_page(page, Duration::MAX).await?)
+            }
+            Call::HasEach(names) => Answer::Has(self.disk.has_each(&names, Duration::MAX).await?),
             Call::Put(name, object) if name == LABEL => {
                 self.take_label(Label::of_object(object).ok_or(Fault::Damaged)?).await?;
                 Answer::Done

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::{Instant, sleep, timeout};
 use tutti_records::Parts;
-use tutti_store::{BODIES, Fault, Store};
+use tutti_store::{BODIES, Fault, Page, Store};
 
 use crate::chain::Chain;
 use crate::copies::ARCHIVE;
@@ -316,6 +317,14 @@ impl Store for Mending {
 
     async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
         self.store.list(prefix).await
+    }
+
+    async fn list_page(&self, page: Page<'_>, silence_max: Duration) -> Result<Vec<String>, Fault> {
+        self.store.list_page(page, silence_max).await
+    }
+
+    async fn has_each(&self, names: &[String], silence_max: Duration) -> Result<Vec<bool>, Fault> {
+        self.store.has_each(names, silence_max).await
     }
 
     async fn delete(&self, name: &str) -> Result<(), Fault> {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::{FutureExt, join_all, select_all};
 use tokio::time::{Instant, sleep, timeout};
 use tutti_store::remote::{FRAME_BYTES_MAX, Remote, Tls};
-use tutti_store::{Endpoint, Fault, Store};
+use tutti_store::{Endpoint, Fault, Page, Store};
 
 use crate::boot::hedge;
 use crate::catalogue::{LABEL, Writer};
@@ -153,12 +153,19 @@ impl Store for Client {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
-        let mut all = Vec::new();
+        self.list_page(Page::all(prefix), Duration::MAX).await
+    }
+
+    async fn list_page(&self, page: Page<'_>, silence_max: Duration) -> Result<Vec<String>, Fault> {
+        let (mut all, mut after) = (Vec::new(), (page.after > page.prefix).then(|| page.after.to_owned()));
         loop {
-            let page = Request::List { prefix: prefix.into(), after: all.last().cloned() };
-            let Reply::Names { names, has_more } = self.ask(page).await? else { return Err(unfitting()) };
-            all.extend(names);
-            if !has_more {
+            let reply = timeout(silence_max, self.ask(Request::List { prefix: page.prefix.into(), after })).await;
+            let Reply::Names { names, has_more } = reply.map_err(|_| Fault::silent_for(silence_max))?? else {
+                return Err(unfitting());
+            };
+            after = names.last().cloned();
+            all.extend(names.into_iter().filter(|name| page.spans(name)).take(page.names_max - all.len()));
+            if !has_more || all.len() == page.names_max || after.as_ref().is_some_and(|it| page.ends_before(it)) {
                 return Ok(all);
             }
         }

@@ -1,5 +1,6 @@
 //! Objects in a bucket of S3, or of any store that honours `If-None-Match: *`.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,11 +11,13 @@ use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::time::timeout;
 
-use crate::{Fault, Store};
+use crate::{Fault, Page, Store};
 
 /// A server that checks its own disks begins its answer, and breaks it off at the damage. A link does not break off so many
 /// answers in a row at the same byte.
 const READS_OF_DAMAGE: usize = 4;
+/// A server that lists in no order does not give so many names in order by chance.
+const NAMES_THAT_SHOW_ORDER: usize = 32;
 
 /// The objects under one prefix of a bucket.
 pub struct Bucket {
@@ -84,19 +87,38 @@ impl Store for Bucket {
         self.list_within(prefix, Duration::MAX).await
     }
 
-    /// A bucket gives a listing a page at a time, and each page has the whole limit.
     async fn list_within(&self, prefix: &str, silence_max: Duration) -> Result<Vec<String>, Fault> {
-        let (mut listing, mut names) = (self.client.list(Some(&self.path(prefix))), Vec::new());
+        self.list_page(Page::all(prefix), silence_max).await
+    }
+
+    /// A server gives about 1,000 names in each answer, and each answer has the whole limit. Some servers ignore the offset, and
+    /// some list in no order, so that only the listing's end shows which names come first.
+    async fn list_page(&self, page: Page<'_>, silence_max: Duration) -> Result<Vec<String>, Fault> {
+        let mut listing = match page.after {
+            "" => self.client.list(Some(&self.path(page.prefix))),
+            after => self.client.list_with_offset(Some(&self.path(page.prefix)), &self.path(after)),
+        };
+        let (mut names, mut previous, mut in_order) = (BTreeSet::new(), String::new(), Some(0));
         while let Some(found) =
             timeout(silence_max, listing.next()).await.map_err(|_| Fault::silent_for(silence_max))?
         {
-            let location = found.map_err(|error| down(&error, prefix))?.location;
-            names.extend(location.prefix_match(&self.prefix).map(|parts| Path::from_iter(parts).to_string()));
+            let location = found.map_err(|error| down(&error, page.prefix))?.location;
+            let Some(parts) = location.prefix_match(&self.prefix) else { continue };
+            let name = Path::from_iter(parts).to_string();
+            in_order = in_order.filter(|_| name > previous).map(|count| count + 1);
+            // A console makes an empty object for a folder, and `object_store` drops the slash that ends its name.
+            if name.len() > page.prefix.len() && page.spans(&name) {
+                names.insert(name.clone());
+            }
+            if names.len() > page.names_max {
+                names.pop_last();
+            }
+            if in_order >= Some(NAMES_THAT_SHOW_ORDER) && (names.len() == page.names_max || page.ends_before(&name)) {
+                break;
+            }
+            previous = name;
         }
-        // A console makes an empty object for a folder, and `object_store` drops the slash that ends its name.
-        names.retain(|name| name.len() > prefix.len());
-        names.sort();
-        Ok(names)
+        Ok(Vec::from_iter(names))
     }
 
     async fn delete(&self, name: &str) -> Result<(), Fault> {

@@ -18,6 +18,7 @@
 mod bucket;
 mod folder;
 mod memory;
+mod page;
 mod place;
 mod race;
 pub mod remote;
@@ -34,6 +35,7 @@ use tokio::time::timeout;
 pub use self::bucket::Bucket;
 pub use self::folder::{Folder, Space};
 pub use self::memory::Memory;
+pub use self::page::Page;
 pub use self::place::{PlaceError, open};
 pub use self::race::{RaceError, race, race_as};
 
@@ -62,6 +64,18 @@ pub trait Store: Send + Sync {
     /// The same, but it fails once the store has been silent for `silence_max`. A listing that goes on may take longer.
     async fn list_within(&self, prefix: &str, silence_max: Duration) -> Result<Vec<String>, Fault> {
         timeout(silence_max, self.list(prefix)).await.map_err(|_| Fault::silent_for(silence_max))?
+    }
+    /// The first names of that listing that lie in the page. A folder reads all its names to find them.
+    async fn list_page(&self, page: Page<'_>, silence_max: Duration) -> Result<Vec<String>, Fault> {
+        let names = self.list_within(page.prefix, silence_max).await?;
+        Ok(names.into_iter().filter(|name| page.spans(name)).take(page.names_max).collect())
+    }
+    /// Whether each of these names is taken. They are in order, and few others lie between them. The cost does not grow with
+    /// what else the store holds.
+    async fn has_each(&self, names: &[String], silence_max: Duration) -> Result<Vec<bool>, Fault> {
+        let Some(page) = Page::around(names) else { return Ok(Vec::new()) };
+        let listed = self.list_page(page, silence_max).await?;
+        Ok(names.iter().map(|name| listed.binary_search(name).is_ok()).collect())
     }
     /// Deletes the object, if there is one. A power cut may bring it back.
     async fn delete(&self, name: &str) -> Result<(), Fault>;

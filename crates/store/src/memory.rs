@@ -1,12 +1,13 @@
 //! Objects in memory, for tests and the simulator.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::{Fault, Store};
+use crate::{Fault, Page, Store};
 
 /// A store that never fails, and uses neither threads nor a clock. Tests and simulators wrap it to add faults.
 #[derive(Debug, Default)]
@@ -43,9 +44,14 @@ impl Store for Memory {
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
+        self.list_page(Page::all(prefix), Duration::MAX).await
+    }
+
+    async fn list_page(&self, page: Page<'_>, _: Duration) -> Result<Vec<String>, Fault> {
         let objects = self.0.lock();
-        let names = objects.range(prefix.to_owned()..).map(|(name, _)| name);
-        Ok(names.take_while(|name| name.starts_with(prefix)).cloned().collect())
+        let names = objects.range(page.prefix.max(page.after).to_owned()..).map(|(name, _)| name);
+        let names = names.take_while(|name| name.starts_with(page.prefix) && !page.ends_before(name));
+        Ok(names.filter(|name| page.spans(name)).take(page.names_max).cloned().collect())
     }
 
     async fn delete(&self, name: &str) -> Result<(), Fault> {

@@ -1,8 +1,10 @@
 //! The one suite that every [`Store`] passes.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::future::join_all;
-use tutti_store::{Store, race};
+use tutti_store::{Page, Store, race};
 
 /// Panics unless `store`, which must be empty, keeps the trait's promises. It leaves the store empty.
 pub async fn check(store: &dyn Store) {
@@ -10,6 +12,7 @@ pub async fn check(store: &dyn Store) {
     a_name_is_created_once_and_is_free_again_when_deleted(store).await;
     objects_of_any_size_read_back(store).await;
     lists_have_whole_names_at_any_depth_in_order(store).await;
+    pages_and_look_ups_agree_with_the_listing(store).await;
     one_of_many_creates_wins(store).await;
     writes_outlast_their_neighbours_deletes(store).await;
     race(store).await.unwrap();
@@ -55,6 +58,29 @@ async fn lists_have_whole_names_at_any_depth_in_order(store: &dyn Store) {
     assert_eq!(store.list("chain/log/2/").await.unwrap(), [""; 0]);
     for name in names {
         store.delete(name).await.unwrap();
+    }
+}
+
+async fn pages_and_look_ups_agree_with_the_listing(store: &dyn Store) {
+    let all = Vec::from_iter((0..120).map(|number| format!("chain/packs/{}/{number:03}.index", number / 100)));
+    let taken = Vec::from_iter(all.iter().step_by(2).cloned());
+    for name in taken.iter().map(String::as_str).chain(["chain/label", "chain/set-aside/1"]) {
+        store.put(name, Bytes::new()).await.unwrap();
+    }
+    let page = async |after, last, names_max| {
+        store.list_page(Page { prefix: "chain/packs/", after, last, names_max }, Duration::MAX).await.unwrap()
+    };
+    assert_eq!(page("", None, 40).await, taken[..40]);
+    assert_eq!(page("chain/label", None, 1).await, taken[..1]);
+    assert_eq!(page(&taken[3], Some(&taken[55]), 99).await, taken[4..=55]);
+    assert_eq!(page("chain/packs/0/~", None, 99).await, taken[50..]);
+    assert_eq!(page(&taken[59], None, 99).await, [""; 0]);
+    for some in [0..0, 0..1, 1..2, 2..90, 95..120] {
+        let has = store.has_each(&all[some.clone()], Duration::MAX).await.unwrap();
+        assert_eq!(has, Vec::from_iter(some.map(|number| number % 2 == 0)));
+    }
+    for name in store.list("").await.unwrap() {
+        store.delete(&name).await.unwrap();
     }
 }
 

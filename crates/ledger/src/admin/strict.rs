@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tutti_store::{BODIES, Fault, Store};
+use tutti_store::{BODIES, Fault, Page, Store};
 
 use crate::copies::Copies;
 use crate::copying::Bounded;
@@ -57,6 +57,14 @@ impl Store for Strict {
 
     async fn list_within(&self, prefix: &str, silence_max: Duration) -> Result<Vec<String>, Fault> {
         self.store.list_within(prefix, silence_max).await
+    }
+
+    async fn list_page(&self, page: Page<'_>, silence_max: Duration) -> Result<Vec<String>, Fault> {
+        self.store.list_page(page, silence_max).await
+    }
+
+    async fn has_each(&self, names: &[String], silence_max: Duration) -> Result<Vec<bool>, Fault> {
+        self.store.has_each(names, silence_max).await
     }
 
     async fn delete(&self, name: &str) -> Result<(), Fault> {

@@ -420,8 +420,12 @@ impl Endpoint for Link {
         use Verb::*;
         let ((_to, _ledger, verb), rest) =
             postcard::take_from_bytes::<(u8, Option<LedgerId>, usize)>(&request).expect("a call names its mirror");
-        let verb = [Append, Head, Beat, Create, Put, Get, List, Delete][verb];
-        let name = if matches!(verb, Append | Head | Beat) { "" } else { postcard::from_bytes(rest).expect("a name") };
+        let (verb, name) = match verb {
+            0..3 => ([Append, Head, Beat][verb], ""),
+            3..8 => ([Create, Put, Get, List, Delete][verb - 3], postcard::from_bytes(rest).expect("a name")),
+            // Only packs are listed by the page, or looked for by their names.
+            _ => (List, "chain/packs/"),
+        };
         let Answer::Object(Some(answer)) = self.send(verb, name, request.clone()).await? else { unreachable!() };
         Ok(answer)
     }

@@ -185,7 +185,11 @@ impl Root {
 
     /// Also deletes the stale partial files that it meets.
     pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
-        let (mut names, mut prefixes) = (Vec::new(), vec![prefix.to_owned()]);
+        self.list_page(crate::Page::all(prefix))
+    }
+
+    pub fn list_page(&self, page: crate::Page) -> io::Result<Vec<String>> {
+        let (mut names, mut prefixes) = (BTreeSet::new(), vec![page.prefix.to_owned()]);
         while let Some(prefix) = prefixes.pop() {
             let Some(folder) = unless_missing(open_at(&self.0, &format!("{prefix}."), OFlags::DIRECTORY))? else {
                 continue;
@@ -200,13 +204,21 @@ impl Root {
                     // These are the file system's own.
                 } else if self.is_folder(&name, entry.file_type())? {
                     prefixes.push(name + "/");
-                } else {
-                    names.push(name);
+                } else if page.spans(&name) && names.insert(name) && names.len() > page.names_max {
+                    names.pop_last();
                 }
             }
         }
-        names.sort();
-        Ok(names)
+        Ok(Vec::from_iter(names))
+    }
+
+    /// Whether a listing would show this name.
+    pub fn has(&self, name: &str) -> io::Result<bool> {
+        match rustix::fs::statat(&self.0, name, AtFlags::SYMLINK_NOFOLLOW) {
+            Ok(found) => Ok(!self.is_folder(name, FileType::from_raw_mode(found.st_mode))?),
+            Err(Errno::NOENT | Errno::NOTDIR) => Ok(false),
+            Err(error) => Err(error.into()),
+        }
     }
 
     fn is_folder(&self, name: &str, listed: FileType) -> io::Result<bool> {

@@ -7,16 +7,20 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use tokio::time::timeout;
 
 pub use self::files::Space;
 use self::files::{Naming, Root, SyncedFolders};
 use self::threads::Threads;
-use crate::{BODIES, Fault, RESERVE_BYTES, Store};
+use crate::{BODIES, Fault, Page, RESERVE_BYTES, Store};
 
 const CHAIN: &str = "chain/";
+/// A cold disk looks up so many names in under a second.
+const NAMES_IN_A_JOB: usize = 128;
 
 /// A folder on a local disk, or on a network's file system that has hard links.
 pub struct Folder {
@@ -73,9 +77,7 @@ impl Folder {
         name: &str,
         job: impl FnOnce(&Root, &str) -> io::Result<T> + Send + 'static,
     ) -> Result<T, Fault> {
-        if name.starts_with('/') || name.split('/').any(|part| part == "..") {
-            return Err(Fault::Down("an object's name leads out of its folder".into()));
-        }
+        refuse_way_out(name)?;
         let (path, name) = (self.root.clone(), name.to_owned());
         let done = self.threads.run(move || job(&Root::open(&path)?, &name)).await;
         done.flatten().map_err(|error| match error.kind() {
@@ -100,6 +102,11 @@ impl Folder {
     }
 }
 
+fn refuse_way_out(name: &str) -> Result<(), Fault> {
+    let leads_out = name.starts_with('/') || name.split('/').any(|part| part == "..");
+    if leads_out { Err(Fault::Down("an object's name leads out of its folder".into())) } else { Ok(()) }
+}
+
 #[async_trait]
 impl Store for Folder {
     async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Fault> {
@@ -122,6 +129,25 @@ impl Store for Folder {
 
     async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
         self.run(prefix, Root::list).await
+    }
+
+    async fn list_page(&self, page: Page<'_>, silence_max: Duration) -> Result<Vec<String>, Fault> {
+        let (after, last, names_max) = (page.after.to_owned(), page.last.map(String::from), page.names_max);
+        let listing = self.run(page.prefix, move |root, prefix| {
+            root.list_page(Page { prefix, after: &after, last: last.as_deref(), names_max })
+        });
+        timeout(silence_max, listing).await.map_err(|_| Fault::silent_for(silence_max))?
+    }
+
+    async fn has_each(&self, names: &[String], silence_max: Duration) -> Result<Vec<bool>, Fault> {
+        let mut has = Vec::new();
+        for some in names.chunks(NAMES_IN_A_JOB).map(<[String]>::to_vec) {
+            some.iter().try_for_each(|name| refuse_way_out(name))?;
+            let job =
+                self.run("", move |root, _| some.iter().map(|name| root.has(name)).collect::<io::Result<Vec<_>>>());
+            has.extend(timeout(silence_max, job).await.map_err(|_| Fault::silent_for(silence_max))??);
+        }
+        Ok(has)
     }
 
     async fn delete(&self, name: &str) -> Result<(), Fault> {

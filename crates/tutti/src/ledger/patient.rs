@@ -5,7 +5,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::time::{Instant, sleep};
-use tutti_store::{Fault, Store};
+use tutti_store::{Fault, Page, Store};
 
 /// Shorter than the time that the ledger gives one call, so that the members' own reason is the one that is told.
 const RETRY_TIME_MAX: Duration = Duration::from_secs(8);
@@ -30,6 +30,14 @@ impl<S: Store> Store for Patient<S> {
 
     async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
         repeated(|| self.0.list(prefix)).await
+    }
+
+    async fn list_page(&self, page: Page<'_>, silence_max: Duration) -> Result<Vec<String>, Fault> {
+        repeated(|| self.0.list_page(page, silence_max)).await
+    }
+
+    async fn has_each(&self, names: &[String], silence_max: Duration) -> Result<Vec<bool>, Fault> {
+        repeated(|| self.0.has_each(names, silence_max)).await
     }
 
     async fn delete(&self, name: &str) -> Result<(), Fault> {
