@@ -18,6 +18,7 @@ mod pieces;
 mod points;
 mod rotate;
 mod slot;
+mod tall_ladder;
 
 use std::arch::x86_64::*;
 
