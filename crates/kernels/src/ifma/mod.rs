@@ -47,6 +47,10 @@ macro_rules! kernels {
                 }
             }
 
+            fn batch_len(&self) -> usize {
+                affine::batch_len()
+            }
+
             fn scratch_lines(&self) -> usize {
                 affine::scratch_lines($limbs)
             }

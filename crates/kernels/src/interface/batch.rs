@@ -13,6 +13,9 @@ use crate::element::stored::Stored;
 /// The additions that share an inversion, roughly. More would push their scratch out of the L2 cache.
 pub(crate) const BATCH_LEN: usize = 1024;
 
+/// The same where that cache has 2 MiB, if the backend [gains by it](Kernels::batch_len).
+pub(crate) const LONG_BATCH_LEN: usize = BATCH_LEN + BATCH_LEN / 2;
+
 /// The most additions that a backend is given at once.
 pub(crate) const BATCH_LEN_MAX: usize = 2 * BATCH_LEN;
 

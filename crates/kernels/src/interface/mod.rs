@@ -37,6 +37,11 @@ pub trait Kernels<G: Stored>: Sync {
     /// Does a batch of at most [`batch::BATCH_LEN_MAX`] point additions, whatever the points are.
     fn add_points(&self, batch: &mut Batch<G::Point>);
 
+    /// About how many additions to buckets should share an inversion. At most [`batch::LONG_BATCH_LEN`].
+    fn batch_len(&self) -> usize {
+        batch::BATCH_LEN
+    }
+
     /// How many cache lines of scratch [`Kernels::add_points`] needs.
     fn scratch_lines(&self) -> usize;
 

@@ -14,14 +14,14 @@ use ark_ec::short_weierstrass::Projective;
 use super::buckets::{QUEUE_LEN_MAX, Workspace};
 use super::digits::{Digits, Offsets};
 use super::plan::KEPT_BUCKETS_MAX;
-use crate::interface::batch::BATCH_LEN;
+use crate::interface::batch::LONG_BATCH_LEN;
 use crate::interface::digits::BLOCK_LEN;
 use crate::interface::form::Adder;
 use crate::{Column, Group};
 
 /// The scalars whose digits are queued at a time. Windows that are filled side by side take turns this often.
 const TURN_LEN: usize = 256;
-const _: () = assert!(BATCH_LEN + TURN_LEN <= QUEUE_LEN_MAX);
+const _: () = assert!(LONG_BATCH_LEN + TURN_LEN <= QUEUE_LEN_MAX);
 
 /// The blocks that a thread claims at a time.
 const CLAIM_BLOCKS: usize = 2;
@@ -63,7 +63,7 @@ impl<'a, G: Group> Task<'a, G> {
     pub(super) fn work(&self, on_claim: &dyn Fn()) -> Vec<Projective<G>> {
         self.threads.fetch_add(1, Ordering::Relaxed);
         let (bits, count) = (self.band.len().ilog2() as usize, self.digits.windows().count);
-        let windows = self.windows();
+        let (windows, batch_len) = (self.windows(), self.adder.kernels.batch_len());
         let len = self.sets.len() << bits;
         // A bucket takes three scalars' memory at most, and a fourth leaves room for the spares.
         let borrow = || Column::<G::ScalarField>::stale(self.digits.column_len().max(4 * len));
@@ -83,7 +83,7 @@ impl<'a, G: Group> Task<'a, G> {
                     for &(window, first) in &windows {
                         let window = half * count + window;
                         self.digits.list(run.clone(), window, self.band.clone(), first, buckets.queue());
-                        if buckets.queue().len() > BATCH_LEN - TURN_LEN / 2 {
+                        if buckets.queue().len() > batch_len - TURN_LEN / 2 {
                             buckets.advance(self.digits.rows(run.start / BLOCK_LEN + 1, window));
                         }
                     }

@@ -7,7 +7,7 @@ use ark_std::rand::seq::SliceRandom;
 use ark_std::rand::{Rng, SeedableRng};
 use proptest::prelude::{ProptestConfig, proptest};
 
-use super::buckets::Workspace;
+use super::buckets::{QUEUE_LEN_MAX, Workspace};
 use super::plan::{Plan, Windows};
 use super::stored_adder;
 use crate::backend::HasKernels;
@@ -153,21 +153,34 @@ fn plain_sum<G: Group>(first @ [x1, y1]: Pair<G>, second @ [x2, y2]: Pair<G>) ->
     [x3, slope * (x1 - x3) - y1]
 }
 
-/// A bucket's tag is its last batch modulo 255, so a bucket that has rested for just that long seems to be taken.
+/// Tags start again about every 255 batches, and a bucket that has rested for that long must keep its sum.
 #[test]
 fn buckets_are_right_under_changing_skews_and_after_their_tags_wrap() {
-    const BITS: usize = 10;
     let rng = &mut StdRng::seed_from_u64(1);
-    let logarithms: Vec<_> = (0..4096).map(|_| ark_bn254::Fr::rand(rng)).collect();
-    let bases = Bases::<Bn254>::multiples_of_generator(&logarithms);
-
     let mut batch = |index: usize| {
         let len = if index % 255 < 12 { *[1, 200, 1000].choose(rng).unwrap() } else { 2 };
         let (first, spread) = (index % 255, *[1, 2, 50, 700].choose(rng).unwrap());
         let addition = |_| Addition::new(first + rng.gen_range(0..spread), rng.gen_range(0..4096), rng.r#gen());
         Vec::from_iter((0..len).map(addition))
     };
-    let batches: Vec<_> = (0..800).map(&mut batch).collect();
+    check_buckets(&Vec::from_iter((0..800).map(&mut batch)));
+}
+
+/// Two points for each bucket make the most spares, and those all return to buckets that are taken.
+#[test]
+fn the_longest_queues_have_room_for_their_spares() {
+    let batch = |index: usize| {
+        let (buckets, first) = (QUEUE_LEN_MAX / [2, 3, QUEUE_LEN_MAX][index / 12], 97 * index);
+        Vec::from_iter((0..QUEUE_LEN_MAX).map(|k| Addition::new(k % buckets, (first + k) % 4096, false)))
+    };
+    check_buckets(&Vec::from_iter((0..36).map(batch)));
+}
+
+fn check_buckets(batches: &[Vec<Addition>]) {
+    const BITS: usize = 10;
+    let rng = &mut StdRng::seed_from_u64(1);
+    let logarithms: Vec<_> = (0..4096).map(|_| ark_bn254::Fr::rand(rng)).collect();
+    let bases = Bases::<Bn254>::multiples_of_generator(&logarithms);
     let term = |addition: &Addition| {
         let weight = addition.target() as i64 + 1;
         logarithms[addition.source()] * ark_bn254::Fr::from(if addition.subtracts() { -weight } else { weight })
@@ -179,7 +192,7 @@ fn buckets_are_right_under_changing_skews_and_after_their_tags_wrap() {
         let mut workspace = Workspace::default();
         let adder = Adder::of_stored(Bn254::kernels(backend).unwrap());
         let mut buckets = workspace.buckets::<Bn254>(1 << BITS, &bases.points, &adder);
-        for batch in &batches {
+        for batch in batches {
             buckets.queue().extend(batch);
             buckets.advance(&[]);
         }

@@ -21,6 +21,7 @@ mod slot;
 mod tall_ladder;
 
 use std::arch::x86_64::*;
+use std::sync::LazyLock;
 
 use passes::{Passes, SPARE_GROUPS};
 use points::{Offsets, Point};
@@ -32,10 +33,17 @@ use super::modulus::Modulus;
 use super::vector::{Vector, ifma};
 use crate::buffer::align_stack;
 use crate::element::coordinate::Coordinate;
-use crate::interface::batch::{Addition, BATCH_LEN_MAX, Batch, LANES};
+use crate::interface::batch::{Addition, BATCH_LEN, BATCH_LEN_MAX, Batch, LANES, LONG_BATCH_LEN};
 
 /// Offsets have 32 bits, which is enough for 2^25 points.
 const ARRAY_BYTES_MAX: usize = 1 << 32;
+
+/// A batch's inversion takes as long as 60 additions. Long batches are 3% faster with 2 MiB of second-level cache, and
+/// no faster with 1 MiB: journal/busy-cores.md.
+pub(crate) fn batch_len() -> usize {
+    static CACHE_KIB: LazyLock<u32> = LazyLock::new(|| __cpuid(0x8000_0006).ecx >> 16);
+    if *CACHE_KIB >= 2 << 10 { LONG_BATCH_LEN } else { BATCH_LEN }
+}
 
 /// For each group, a slot and two lines of offsets.
 pub(crate) const fn scratch_lines(limbs: usize) -> usize {
