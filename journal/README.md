@@ -161,6 +161,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 
 - [Runs on whole fleets](fleet-runs.md), from version 0.1 on, with the targets that each missed. The hosts mattered as much as the code.
 - [A cheaper batch of `rollup`](cheaper-rollup.md): a worker's profile, two changes that give about 1.04 times, a third that would have changed the keys, a second pass for 1.02, and the MSMs that run without copies.
+- [MSMs on a worker whose cores are all busy](busy-cores.md): shifted copies do gain there, but were made more slowly than homes moved.
 - [The whole job on one machine](one-machine.md), against `7d0ced82` and the baseline: `rollup` takes about 2.1 times less CPU, and `random` is as fast as it was.
 - [The target on real machines](target-run.md): 72 machines of Zen 5 keep every wait within 7.7 s through the loss of the leader's zone, and Zen 4 is too slow for that.
 - [Where the time goes](where-the-time-goes.md) on 72 machines with `rollup`: the cores are busy, and the long tail is a tenth of the wait.
