@@ -4,7 +4,7 @@
 //! connections and never answers, so the client does not wait for a timeout: it asks the next coordinator too, after a
 //! short delay. While a coordinator goes on taking a body, that delay and its timeout both start again, so a slow link is
 //! not taken for a fault. Nor is an answer broken off while it keeps coming. But a coordinator that [lags](crate::lag) behind
-//! another is not waited for.
+//! another is not waited for, and an attempt that stands still gets a [spare](crate::spare) on a new connection.
 //!
 //! An open batch is with one coordinator at a time, and moves on when that one fails or falls silent. From its seal on,
 //! it is a request like any other.
@@ -24,19 +24,15 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use crate::exchange::{ATTEMPT_HEDGE_DELAYS_MAX, AttemptError, RETRY_PAUSE};
 use crate::lag::{Lag, PROBE_PERIOD};
 use crate::progress::Progress;
-use crate::request::{Body, Request};
+use crate::request::{Body, Request, STALL_HEDGE_DELAYS_MAX};
+use crate::spare::hear_out;
 use crate::{Client, Error};
 
-/// An upload may stand still for this many more hedge delays while its coordinator answers. Its connection may be dead.
-const STALL_HEDGE_DELAYS_MAX: u32 = 4;
 /// The pause before a coordinator that denied the token is asked again. It reads its list of tokens this often.
 const DENIED_PAUSE: Duration = Duration::from_secs(1);
 /// A request that is still being retried is logged after this long, and again after each period.
 const FIRST_WARNING_AFTER: Duration = Duration::from_secs(5);
 const WARNING_PERIOD: Duration = Duration::from_secs(30);
-
-/// How long a refusal waits for the other copies of its batch: twice the time that a coordinator holds one for the ids before it.
-const OTHER_COPIES_WAIT_MAX: Duration = Duration::from_secs(10);
 
 pub(crate) struct Answer {
     pub body: Bytes,
@@ -51,7 +47,7 @@ impl Client {
         let count = self.urls.len();
         let first = self.preferred.load(Ordering::Relaxed);
         let start = Instant::now();
-        let hedge_delay = || if request.long_poll_time.is_zero() { request.hedge_delay() } else { Duration::ZERO };
+        let hedge_delay = || if request.is_long_poll() { Duration::ZERO } else { request.hedge_delay() };
         // When the body was complete. Until then the client does not give up, and makes one attempt at a time.
         let mut sealed_at = matches!(request.body, Body::Whole(_)).then_some(start);
         // Before this time, no attempt starts while another is in flight.
@@ -59,8 +55,6 @@ impl Client {
         let mut untried = Vec::from_iter((0..count).map(|turn| (first + turn) % count));
         let mut next_turn = start;
         let mut retries: Vec<(Instant, usize)> = Vec::new();
-        // After a 429, no coordinator is asked before this time.
-        let mut quiet_until = start;
         let mut next_warning = start + FIRST_WARNING_AFTER + request.long_poll_time;
         let mut untrusted = 0;
         // The coordinators whose latest answer was to deny the token.
@@ -69,7 +63,7 @@ impl Client {
         let mut progress: BTreeMap<usize, Progress> = BTreeMap::new();
         let mut attempts = 0;
         let mut refusals = 0;
-        let mut last = "nothing".to_owned();
+        let mut last = None;
         // Whether an attempt that has ended may have been acted on.
         let mut is_in_doubt = false;
         loop {
@@ -81,6 +75,7 @@ impl Client {
             // From then on the client only reads the answers that have begun.
             let is_overdue = sealed_at.is_some() && Instant::now() >= give_up_at;
             let due = turn.into_iter().chain(repeat).min().filter(|_| !is_open_and_sending && !is_overdue);
+            let quiet_until = request.quiet_until();
             let not_before = if in_flight.is_empty() { quiet_until } else { quiet_until.max(hedge_from) };
             let read_until = |progress: &BTreeMap<_, _>| {
                 progress
@@ -102,8 +97,11 @@ impl Client {
                 }
                 Some((coordinator, result)) = in_flight.next() => {
                     progress.remove(&coordinator);
-                    if Result::as_ref(&result).is_err_and(AttemptError::is_unanswered) && request.is_sealed() {
-                        request.note_unanswered_copy();
+                    if Result::as_ref(&result).is_err_and(AttemptError::is_unanswered) {
+                        request.note_silence();
+                        if request.is_sealed() {
+                            request.note_unanswered_copy();
+                        }
                     }
                     // A 503 may come from a leader that was deposed while it wrote.
                     let is_unsure = matches!(result, Err(AttemptError::Refused { everywhere: false, .. }));
@@ -153,7 +151,7 @@ impl Client {
                         Err(AttemptError::Refused { everywhere, retry_after, detail }) => {
                             refusals += 1;
                             if everywhere {
-                                quiet_until = quiet_until.max(Instant::now() + retry_after);
+                                request.keep_quiet_for(retry_after);
                             }
                             (retry_after, detail)
                         }
@@ -162,15 +160,16 @@ impl Client {
                     retries.push((Instant::now() + pause, coordinator));
                     next_turn = Instant::now();
                     if is_most_useful_error {
-                        last = detail;
+                        last = Some(detail);
                     }
                 }
                 () = sleep_until(read_until(&progress)), if sealed_at.is_some() => {
                     if Instant::now() >= read_until(&progress) {
-                        return Err(Error::GaveUp { patience: self.patience, last });
+                        return Err(Error::GaveUp { patience: self.patience, last: last.unwrap_or("nothing".into()) });
                     }
                 }
                 () = sleep_until(next_warning), if !is_open_and_sending => {
+                    let last = last.as_deref().unwrap_or("the request has been sent, and no answer has come");
                     tracing::warn!("still trying after {} s: {last}", sealed_at.unwrap_or(start).elapsed().as_secs());
                     next_warning = Instant::now() + WARNING_PERIOD;
                 }
@@ -193,6 +192,9 @@ impl Client {
                     let coordinator = request.ask_next(None).filter(is_free).unwrap_or(next);
                     untried.retain(|&k| k != coordinator);
                     retries.retain(|&(_, k)| k != coordinator);
+                    if !in_flight.is_empty() && !request.is_long_poll() {
+                        request.note_silence();
+                    }
                     in_flight.push(self.attempt_with(coordinator, request, progress.entry(coordinator).or_default().clone()));
                     attempts += 1;
                     if due == turn {
@@ -247,7 +249,13 @@ impl Client {
     }
 
     /// A full link may lose the questions to a sound coordinator. So silence counts only while the upload stands still.
-    async fn until_held_up(&self, coordinator: usize, request: &Request, sealed_at: Instant, progress: &Progress) {
+    pub(crate) async fn until_held_up(
+        &self,
+        coordinator: usize,
+        request: &Request,
+        sealed_at: Instant,
+        progress: &Progress,
+    ) {
         sleep(PROBE_PERIOD).await; // Most uploads are answered sooner.
         loop {
             let bytes_sent = progress.bytes_sent();
@@ -263,7 +271,7 @@ impl Client {
     /// Makes the coordinator that answered the first to be asked next time, unless this was a long poll, where it is
     /// chance which answers first.
     fn prefer(&self, request: &Request, coordinator: usize, answer: Answer) -> Answer {
-        if request.long_poll_time.is_zero() {
+        if !request.is_long_poll() {
             self.preferred.store(coordinator, Ordering::Relaxed);
         }
         answer
@@ -290,28 +298,9 @@ impl Client {
         };
         let result = tokio::select! {
             biased;
-            result = self.exchange(coordinator, request, progress) => result,
+            result = self.exchange_with_spares(coordinator, request, progress) => result,
             Some(lag) = lag_while_open => Err(AttemptError::Failed(format!("{} {lag}", self.urls[coordinator]))),
         };
         (coordinator, result)
     }
-}
-
-/// Waits for the attempts that are still in flight, and returns the answer of one that succeeds.
-async fn hear_out(
-    request: &Request,
-    mut in_flight: FuturesUnordered<impl Future<Output = (usize, Result<Bytes, AttemptError>)>>,
-) -> Option<Bytes> {
-    let deadline = Instant::now() + OTHER_COPIES_WAIT_MAX;
-    while let Ok(Some((_, result))) = timeout_at(deadline, in_flight.next()).await {
-        match result {
-            Ok(body) => return Some(body),
-            Err(error) if error.is_unanswered() => request.note_unanswered_copy(),
-            Err(_) => {}
-        }
-    }
-    if !in_flight.is_empty() {
-        request.note_unanswered_copy();
-    }
-    None
 }

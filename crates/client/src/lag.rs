@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
 use futures::stream::{FuturesUnordered, StreamExt};
 use reqwest::Method;
 use tokio::time::sleep;
@@ -53,8 +53,8 @@ impl Client {
     /// Returns once a coordinator has stopped answering, or has become slow, and another has not.
     ///
     /// A coordinator owes an open batch no answer, so the upload itself cannot show that it is paused or cut off. It
-    /// counts as silent only if another answers a question that was asked later. So a slow link, or the loss of all
-    /// coordinators, does not make the client start again.
+    /// counts as silent only if a question that was asked later is answered, by another or on a new connection. So a slow link,
+    /// or the loss of all coordinators, does not make the client start again.
     pub(crate) async fn until_lagging(&self, coordinator: usize, request: &Request) -> Lag {
         let (mut slow_answers, mut role) = (0, None);
         while slow_answers < SLOW_ANSWERS_MAX {
@@ -90,6 +90,7 @@ impl Client {
                     return if matches!(role, Some(Role::Leader | Role::CutOff)) { Lag::Replaced } else { Lag::Silent };
                 }
                 Some(()) = another_is_ready => return Lag::Silent,
+                () = self.until_new_connections_answer() => return Lag::Silent,
             }
             slow_answers = if was_overtaken && !is_cut_off { slow_answers + 1 } else { 0 };
             if slow_answers == 0 && role != Some(Role::CutOff) {
@@ -97,6 +98,17 @@ impl Client {
             }
         }
         Lag::Slow
+    }
+
+    /// All the connections that the client has may have died at once. It takes two answers, since a coordinator may just have
+    /// become ready.
+    async fn until_new_connections_answer(&self) {
+        sleep(SILENCE_MAX).await;
+        let renewed = self.on_new_connections();
+        let any_is_ready = || select_all((0..self.urls.len()).map(|k| Box::pin(renewed.until_ready(k))));
+        any_is_ready().await;
+        sleep(2 * PROBE_PERIOD).await;
+        any_is_ready().await;
     }
 
     /// `None` if there is no other.
@@ -117,7 +129,7 @@ impl Client {
     }
 
     /// Gives the coordinator's role, if its answer has one.
-    async fn until_ready(&self, coordinator: usize) -> Option<Role> {
+    pub(crate) async fn until_ready(&self, coordinator: usize) -> Option<Role> {
         loop {
             if let Some(role) = self.role_of(coordinator).await {
                 return role;

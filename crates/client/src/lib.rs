@@ -38,6 +38,7 @@ mod progress;
 mod queues;
 mod request;
 mod resume;
+mod spare;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -59,6 +60,10 @@ pub use tutti_api::{Batch, FailureCode, Rewind, State, Status};
 pub use tutti_protocol::LedgerId;
 
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(5);
+/// The kernel probes a quiet connection this often. A machine that has restarted then resets it.
+const KEEPALIVE_PERIOD: Duration = Duration::from_secs(1);
+/// So many probes in a row may be lost.
+const KEEPALIVE_PROBES_MAX: u32 = 30;
 const LIVENESS_TIME_MAX: Duration = Duration::from_secs(2);
 /// How long one long poll may be held open.
 const POLL_TIME_MAX: Duration = Duration::from_secs(20);
@@ -183,6 +188,8 @@ pub struct Submitted {
 #[derive(Clone)]
 pub struct Client {
     http: reqwest::Client,
+    /// It keeps no connection for a second request.
+    unpooled_http: reqwest::Client,
     urls: Arc<[Url]>,
     token: Arc<str>,
     /// What the routes of this client's queue start with.
@@ -204,7 +211,8 @@ impl Client {
             return Err(Error::Settings("give the URL of at least one coordinator".into()));
         }
         Ok(Client {
-            http: http_client(ca_pem)?,
+            http: http_client(ca_pem, usize::MAX)?,
+            unpooled_http: http_client(ca_pem, 0)?,
             urls: urls.into(),
             token: token.trim().into(),
             queue_prefix: "v1".into(),
@@ -238,6 +246,11 @@ impl Client {
         Client { at_least: batch_id, ..self.clone() }
     }
 
+    /// The same client, with a new connection for each request.
+    fn on_new_connections(&self) -> Self {
+        Client { http: self.unpooled_http.clone(), ..self.clone() }
+    }
+
     /// Sends a batch until it is saved under the next id. Sending it again under the same `idempotency_key` gives the same
     /// id. Where order matters, use [`Client::submit_as`], or wait for each id before sending the next batch.
     pub async fn submit(&self, batch: Bytes, idempotency_key: &str) -> Result<Submitted, Error> {
@@ -262,7 +275,12 @@ impl Client {
     async fn send_batch(&self, request: &Request) -> Result<Submitted, Error> {
         let answer = self.send_hedged(request).await?;
         let Acknowledgement { batch_id, lost_batch_id } = serde_json::from_slice(&answer.body)?;
-        Ok(Submitted { batch_id, lost_batch_id, refusals: answer.refusals, attempts: answer.attempts })
+        Ok(Submitted {
+            batch_id,
+            lost_batch_id,
+            refusals: answer.refusals,
+            attempts: answer.attempts + request.take_spares(),
+        })
     }
 
     /// Makes a batch fail in its turn. Once this returns `Ok`, the batch has no proof and never will have.
@@ -469,7 +487,7 @@ impl Client {
     }
 }
 
-fn http_client(ca_pem: Option<&[u8]>) -> Result<reqwest::Client, Error> {
+fn http_client(ca_pem: Option<&[u8]>, idle_connections_max: usize) -> Result<reqwest::Client, Error> {
     // This fails only if the program has already chosen a provider, which serves as well.
     #[expect(deprecated, reason = "ring lacks post-quantum key exchange, but builds with only a C compiler")]
     let _ = rustls::crypto::ring::default_provider().install_default();
@@ -478,6 +496,10 @@ fn http_client(ca_pem: Option<&[u8]>) -> Result<reqwest::Client, Error> {
             .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
             .connect_timeout(CONNECT_TIME_MAX)
+            .pool_max_idle_per_host(idle_connections_max)
+            .tcp_keepalive(KEEPALIVE_PERIOD)
+            .tcp_keepalive_interval(KEEPALIVE_PERIOD)
+            .tcp_keepalive_retries(KEEPALIVE_PROBES_MAX)
     };
     let client = match ca_pem {
         Some(pem) => match reqwest::Certificate::from_pem_bundle(pem) {

@@ -7,7 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
 use reqwest::Method;
-use tutti_api::{Acknowledgement, ContentDigest};
+use tokio::time::Instant;
+use tutti_api::{Acknowledgement, ContentDigest, RESUMABLE_BYTES_MIN};
 
 use crate::Error;
 use crate::answer::{self, Form};
@@ -15,6 +16,8 @@ use crate::open_body::OpenBody;
 
 /// How long a coordinator gets to answer before the next one is asked too.
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(750);
+/// An upload may stand still for this many more hedge delays while its coordinator answers. Its connection may be dead.
+pub(crate) const STALL_HEDGE_DELAYS_MAX: u32 = 4;
 /// A request's body adds its upload time at this rate to the delay, so that two copies of it do not compete for a
 /// healthy link.
 const UPLOAD_BYTES_PER_S: f64 = 10e6;
@@ -36,10 +39,13 @@ pub(crate) struct Request {
     pub form: Form,
     pub has_ticket: bool,
     has_unanswered_copy: AtomicBool,
+    has_met_silence: AtomicBool,
+    spares: AtomicU32,
     was_attempted: AtomicBool,
     failed_resumes: AtomicU32,
     /// A coordinator that has just shown that it leads, or is quick, and so gets the next attempt.
     next: Mutex<Option<usize>>,
+    quiet_until: Mutex<Instant>,
 }
 
 pub(crate) enum Body {
@@ -68,9 +74,12 @@ impl Request {
             form,
             has_ticket: false,
             has_unanswered_copy: false.into(),
+            has_met_silence: false.into(),
+            spares: 0.into(),
             was_attempted: false.into(),
             failed_resumes: 0.into(),
             next: Mutex::default(),
+            quiet_until: Instant::now().into(),
         }
     }
 
@@ -110,6 +119,29 @@ impl Request {
         }
     }
 
+    pub fn is_long_poll(&self) -> bool {
+        !self.long_poll_time.is_zero()
+    }
+
+    pub fn note_silence(&self) {
+        self.has_met_silence.store(true, Relaxed);
+    }
+
+    /// A connection that has been idle may be dead. That is likely once one has been silent, and takes long to show under a
+    /// large or open batch.
+    pub fn needs_new_connection(&self) -> bool {
+        self.has_met_silence.load(Relaxed) || matches!(self.body, Body::Open(_)) || self.bytes() >= RESUMABLE_BYTES_MIN
+    }
+
+    pub fn note_spare(&self) {
+        self.spares.fetch_add(1, Relaxed);
+    }
+
+    /// How many spares have been sent since the last call.
+    pub fn take_spares(&self) -> u32 {
+        self.spares.swap(0, Relaxed)
+    }
+
     pub fn note_unanswered_copy(&self) {
         self.has_unanswered_copy.store(true, Relaxed);
     }
@@ -144,6 +176,16 @@ impl Request {
     /// Replaces the coordinator that gets the next attempt, and gives the one before.
     pub fn ask_next(&self, coordinator: Option<usize>) -> Option<usize> {
         std::mem::replace(&mut self.next.lock().expect("nothing panics under this lock"), coordinator)
+    }
+
+    /// After a 429, no coordinator is asked before this time.
+    pub fn quiet_until(&self) -> Instant {
+        *self.quiet_until.lock().expect("nothing panics under this lock")
+    }
+
+    pub fn keep_quiet_for(&self, time: Duration) {
+        let mut until = self.quiet_until.lock().expect("nothing panics under this lock");
+        *until = (Instant::now() + time).max(*until);
     }
 
     /// The route that resumes this batch. Only an id or a query follows the last `/batches` of its path.
