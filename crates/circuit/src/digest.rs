@@ -4,10 +4,12 @@ use ark_ff::{BigInteger, PrimeField};
 
 use crate::{Circuit, Layout, Link, RecentTemplates, Shape, Unavailable, catch_panic};
 
+const LINKS_HASHED_AT_ONCE: usize = 1 << 12;
+
 /// A hash of the field, the verifying key's header, the count of slices in use, and each of those slices' gates, copies
 /// and links. Two circuits with the same digest have the same fixed columns, at each of their sizes.
 ///
-/// A template that slices share is hashed once, so this takes a second or so for 2^30 rows of payments.
+/// A template that slices share is hashed once, so this takes a fraction of a second for 2^30 rows of payments.
 pub fn digest<F: PrimeField>(circuit: &dyn Circuit<F>) -> Result<[u8; 32], Unavailable> {
     let Shape { rows_log2, slices, active, public_inputs } = circuit.shape();
     let mut hasher = blake3::Hasher::new_derive_key("tutti/v1/circuit");
@@ -33,7 +35,11 @@ pub fn digest<F: PrimeField>(circuit: &dyn Circuit<F>) -> Result<[u8; 32], Unava
 
 fn hash_links(hasher: &mut blake3::Hasher, links: Vec<Link>) {
     hasher.update(&(links.len() as u64).to_le_bytes());
-    for Link { cell, successor: (to_slice, to) } in links {
-        hasher.update([cell.column, cell.row, to_slice, to.column, to.row].map(u32::to_le_bytes).as_flattened());
+    let words = |&Link { cell, successor: (to_slice, to) }: &Link| {
+        [cell.column, cell.row, to_slice, to.column, to.row].map(u32::to_le_bytes)
+    };
+    // BLAKE3 uses its vector lanes only on long inputs.
+    for links in links.chunks(LINKS_HASHED_AT_ONCE) {
+        hasher.update(Vec::from_iter(links.iter().map(words)).as_flattened().as_flattened());
     }
 }

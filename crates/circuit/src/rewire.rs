@@ -4,9 +4,8 @@
 //! written with its wires in any order, as long as wire C takes no product and no fifth power. One greedy pass picks
 //! the order that adds the fewest terms. journal/payment-circuit.md compares it with a search.
 
-use std::collections::HashMap;
-
 use ark_ff::PrimeField;
+use rustc_hash::FxHashMap;
 
 use crate::{Gate, Row, Template, UNUSED, Variable};
 
@@ -45,7 +44,7 @@ impl<F: PrimeField> Template<F> {
         let is_nonlinear: Vec<_> = self.gates.iter().map(nonlinear_wires).collect();
         let mut columns = Columns::new(self, &is_nonlinear);
         let mut gates = Vec::new();
-        let mut gate_indices = HashMap::new();
+        let mut gate_indices = FxHashMap::default();
         for (index, row) in self.rows.iter_mut().enumerate() {
             let Row { gate, wires } = *row;
             let choices = if index < public_rows { &[Order::UNCHANGED][..] } else { &Order::ALL };

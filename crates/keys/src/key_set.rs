@@ -3,11 +3,16 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use futures::future::try_join_all;
+use rayon::prelude::*;
 use tutti_circuit::{Assets, Circuit, Recipe, SliceId};
 use tutti_prover::{CoordinatorKey, Secrets, SliceKey};
 
 use crate::store::object_name;
 use crate::{Catalog, Error, Hash, KeyStore, Manifest, NamedCurve, SliceKeys};
+
+/// A coordinator's key has a few MB, and checking its points takes one core about 20 ms.
+const SIZES_READ_AT_ONCE: usize = 6;
 
 /// A store's manifest, with the recipe that it names.
 #[derive(Clone)]
@@ -50,7 +55,7 @@ impl KeySet {
         (circuit.shape() == self.manifest.shape).then_some(circuit).ok_or(Error::CircuitChanged)
     }
 
-    /// The circuit, with its gates built and compared with the keys'. That takes a second or so at full size.
+    /// The circuit, with its gates built and compared with the keys'. That takes a fraction of a second at full size.
     /// Stored gates are not built at all: each slice's are checked against their hash when they are read.
     pub fn checked_circuit<C: NamedCurve>(&self, catalog: &dyn Catalog) -> Result<Arc<dyn Circuit<C::Scalar>>, Error> {
         self.check::<C>(self.circuit::<C>(catalog)?)
@@ -83,20 +88,25 @@ impl KeySet {
 
     /// The points with which a coordinator combines replies, at the largest size.
     pub async fn coordinator_key<C: NamedCurve>(&self) -> Result<CoordinatorKey<C>, Error> {
-        self.read_coordinator_key(self.manifest.coordinator_key).await
+        let hash = self.manifest.coordinator_key;
+        self.decode_coordinator_key(hash, &self.store.shared_object(hash).await?)
     }
 
     /// The same for each size, by its count of active slices.
     pub async fn coordinator_keys<C: NamedCurve>(&self) -> Result<BTreeMap<usize, Arc<CoordinatorKey<C>>>, Error> {
         let mut keys = BTreeMap::new();
-        for size in self.manifest.sizes() {
-            keys.insert(size.active as usize, Arc::new(self.read_coordinator_key(size.coordinator_key).await?));
+        for sizes in Vec::from_iter(self.manifest.sizes()).chunks(SIZES_READ_AT_ONCE) {
+            let objects = try_join_all(sizes.iter().map(|size| self.store.shared_object(size.coordinator_key))).await?;
+            let decoded = sizes.par_iter().zip(objects).map(|(size, bytes)| {
+                Ok((size.active as usize, Arc::new(self.decode_coordinator_key(size.coordinator_key, &bytes)?)))
+            });
+            keys.extend(decoded.collect::<Result<Vec<_>, Error>>()?);
         }
         Ok(keys)
     }
 
-    async fn read_coordinator_key<C: NamedCurve>(&self, hash: Hash) -> Result<CoordinatorKey<C>, Error> {
-        CoordinatorKey::from_bytes(&self.store.shared_object(hash).await?)
+    fn decode_coordinator_key<C: NamedCurve>(&self, hash: Hash, bytes: &[u8]) -> Result<CoordinatorKey<C>, Error> {
+        CoordinatorKey::from_bytes(bytes)
             .map_err(|error| Error::damaged(self.store.describe(&object_name(hash)), error))
     }
 }

@@ -2,10 +2,10 @@
 
 mod gadgets;
 
-use std::collections::HashMap;
 use std::ops::Range;
 
 use ark_ff::PrimeField;
+use rustc_hash::FxHashMap;
 
 use crate::program::{Hint, Operation};
 use crate::{Gate, Program, Row, Template, UNUSED, Variable};
@@ -34,7 +34,7 @@ pub struct Builder<F> {
     template: Template<F>,
     public_rows: usize,
     operations: Vec<Operation<F>>,
-    gate_indices: HashMap<Gate<F>, u32>,
+    gate_indices: FxHashMap<Gate<F>, u32>,
     label: String,
 }
 
@@ -48,7 +48,13 @@ impl<F: PrimeField> Builder<F> {
     /// A builder with no rows.
     pub fn new() -> Self {
         let template = Template { gates: Vec::new(), rows: Vec::new(), variables: UNUSED + 1, labels: Vec::new() };
-        Builder { template, public_rows: 0, operations: Vec::new(), gate_indices: HashMap::new(), label: String::new() }
+        Builder {
+            template,
+            public_rows: 0,
+            operations: Vec::new(),
+            gate_indices: FxHashMap::default(),
+            label: String::new(),
+        }
     }
 
     /// The rows, and the way to their values. Each row's wires are [reordered](Template::rewire) for the prover's sake.

@@ -3,7 +3,6 @@
 //! Ports that must be equal form a *cycle*, in which each links to the next. No port is in two cycles.
 //! Only the links of the head and of the collectors depend on the size, so every size shares the other slices' keys.
 
-use std::collections::HashSet;
 use std::ops::Range;
 
 use tutti_circuit::{Layout, Port, Ports, SliceId, Steps, Variable};
@@ -51,14 +50,20 @@ impl<F: PaymentField> CutKinds<F> {
 
     pub fn layout(&self, map: &Map, head: &Head, size: usize, slice: SliceId) -> Layout<F> {
         let ends = |(slice, variable): Port| self.of(map.role(slice)).ends[&variable];
-        let mut links = Vec::new();
-        for cycle in (Wiring { kinds: self, map, head, size }).cycles(slice) {
-            let own = cycle.iter().zip(cycle.iter().cycle().skip(1)).filter(|(port, _)| port.0 == slice);
-            links.extend(own.map(|(&port, &next)| ends(port).link_to(next.0, ends(next))));
-        }
-        let cells = HashSet::<_>::from_iter(links.iter().map(|link| link.cell));
-        assert_eq!(cells.len(), links.len(), "a port of slice {slice} is in two cycles");
-        Layout { template: self.of(map.role(slice)).template.clone(), links }
+        let kind = self.of(map.role(slice));
+        let mut links = Vec::with_capacity(kind.ends.len());
+        let mut is_linked = vec![0_u64; (kind.template.variables as usize).div_ceil(64)];
+        Wiring { kinds: self, map, head, size }.visit_cycles(slice, |cycle| {
+            for (k, &port) in cycle.iter().enumerate().filter(|(_, port)| port.0 == slice && cycle.len() > 1) {
+                let (word, bit) = (&mut is_linked[port.1 as usize / 64], 1 << (port.1 % 64));
+                assert_eq!(*word & bit, 0, "a port of slice {slice} is in two cycles");
+                *word |= bit;
+                let next = *cycle.get(k + 1).unwrap_or(&cycle[0]);
+                links.push(kind.ends[&port.1].link_to(next.0, ends(next)));
+            }
+        });
+        links.shrink_to_fit();
+        Layout { template: kind.template.clone(), links }
     }
 
     pub fn of(&self, role: Role) -> &Kind<F> {
@@ -81,11 +86,15 @@ struct Wiring<'a, F> {
 }
 
 impl<F: PaymentField> Wiring<'_, F> {
-    /// Each cycle that passes through a slice, once, and perhaps some others.
-    fn cycles(&self, slice: SliceId) -> Vec<Cycle> {
-        let slots = self.map.slots(slice);
+    /// Each cycle that passes through a slice, once, and perhaps some others. The slots have millions, so those take no memory.
+    fn visit_cycles(&self, slice: SliceId, mut visit: impl FnMut(&[Port])) {
+        let (slots, role) = (self.map.slots(slice), self.map.role(slice));
+        let fed = match role {
+            Role::Collector => slots.start..self.map.sizes[self.size].slots.clamp(slots.start, slots.end),
+            _ => slots.clone(),
+        };
         let mut cycles = Vec::new();
-        match self.map.role(slice) {
+        match role {
             Role::Head => {
                 cycles.extend(self.roots());
                 cycles.extend(self.carried_after_the_seal());
@@ -94,27 +103,26 @@ impl<F: PaymentField> Wiring<'_, F> {
                 cycles.extend(self.map.sizes[..=self.size].iter().flat_map(|size| self.state_before(size.slots)));
             }
             Role::Collector => {
-                let fed = slots.start..self.map.sizes[self.size].slots.clamp(slots.start, slots.end);
                 cycles.extend(self.carried_after_the_seal());
                 cycles.push(self.unfed_slots(slice, (fed.end - fed.start) as usize));
-                cycles.extend(fed.flat_map(|slot| self.collected(slot)));
             }
             Role::Tree => {
                 cycles.extend(self.carried_after_the_seal());
                 cycles.extend(self.branches(slice));
                 cycles.push(self.spare_branches(slice));
             }
-            Role::Slots => {
-                cycles.extend([slots.start, slots.end].into_iter().flat_map(|slot| self.state_before(slot)));
-                cycles.extend(slots.flat_map(|slot| self.claim(slot).into_iter().chain(self.collected(slot))));
+            Role::Slots => cycles.extend([slots.start, slots.end].into_iter().flat_map(|slot| self.state_before(slot))),
+            Role::Signatures => cycles.push(self.unfed_places(slice, (slots.end - slots.start) as usize)),
+        }
+        cycles.iter().for_each(|cycle| visit(cycle));
+        for slot in fed {
+            if role != Role::Collector {
+                self.claim(slot).into_iter().flatten().for_each(|pair| visit(&pair));
             }
-            Role::Signatures => {
-                cycles.push(self.unfed_places(slice, (slots.end - slots.start) as usize));
-                cycles.extend(slots.flat_map(|slot| self.claim(slot)));
+            if role != Role::Signatures {
+                self.collected(slot).for_each(|pair| visit(&pair));
             }
         }
-        cycles.retain(|cycle| cycle.len() > 1);
-        cycles
     }
 
     /// Each root is a public input, is hashed from the branches, and is hashed into the challenge.
@@ -233,7 +241,7 @@ impl<F: PaymentField> Wiring<'_, F> {
     }
 
     /// Ties a slot to its collector.
-    fn collected(&self, slot: u64) -> Vec<Cycle> {
+    fn collected(&self, slot: u64) -> impl Iterator<Item = [Port; 2]> {
         let collector = self.map.collector_of(slot);
         let theirs =
             nth(&self.kinds.collector.ports, self.map.collected_values(), slot - self.map.slots(collector).start);
@@ -241,11 +249,11 @@ impl<F: PaymentField> Wiring<'_, F> {
     }
 
     /// Ties a slot to the plain slice that checks its signature, if there is one.
-    fn claim(&self, slot: u64) -> Vec<Cycle> {
-        let Some(plain) = self.map.plain_slice_of(slot) else { return Vec::new() };
+    fn claim(&self, slot: u64) -> Option<impl Iterator<Item = [Port; 2]>> {
+        let plain = self.map.plain_slice_of(slot)?;
         let theirs =
             nth(&self.kinds.of(Role::Signatures).ports, self.kinds.claim.0, slot - self.map.slots(plain).start);
-        pairs((self.map.slice_of(slot), self.shared_by(slot).0), (plain, theirs))
+        Some(pairs((self.map.slice_of(slot), self.shared_by(slot).0), (plain, theirs)))
     }
 
     /// A slot's ports in its own slice: those for a plain slice, and those for a collector.
@@ -269,7 +277,10 @@ fn nth(ports: &Ports, values: usize, place: u64) -> &[Variable] {
     &ports.shared[place / per_step][place % per_step * values..][..values]
 }
 
-fn pairs((slice, own): (SliceId, &[Variable]), (other, theirs): (SliceId, &[Variable])) -> Vec<Cycle> {
+fn pairs(
+    (slice, own): (SliceId, &[Variable]),
+    (other, theirs): (SliceId, &[Variable]),
+) -> impl Iterator<Item = [Port; 2]> {
     assert_eq!(own.len(), theirs.len(), "each port has a partner");
-    own.iter().zip(theirs).map(|(&own, &theirs)| vec![(slice, own), (other, theirs)]).collect()
+    own.iter().zip(theirs).map(move |(&own, &theirs)| [(slice, own), (other, theirs)])
 }

@@ -4,9 +4,9 @@
 //! A full-size circuit has 200,000 such copies, and a worker needs only those of its own slices. So a slice's links
 //! are worked out when they are asked for. Each copy ties just two ports, and each of the two links to the other.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
 use tutti_circuit::{Ends, Layout, Link, Ports, SliceId, Steps, Template, Variable, connect};
 
 use crate::gadgets::{CARRIED_COUNT, SHARED_PER_SLOT};
@@ -16,7 +16,7 @@ use crate::{Arrangement, PaymentField};
 pub(crate) struct Kind<F> {
     pub template: Arc<Template<F>>,
     pub ports: Ports,
-    pub ends: BTreeMap<Variable, Ends>,
+    pub ends: FxHashMap<Variable, Ends>,
 }
 
 impl<F: PaymentField> Kind<F> {
@@ -27,7 +27,7 @@ impl<F: PaymentField> Kind<F> {
     pub fn of((template, ports): (Template<F>, Ports)) -> Self {
         let Ports { public, entering, leaving, shared, .. } = &ports;
         let ends = template.ends([public, entering, leaving].into_iter().chain(shared).flatten().copied());
-        Kind { template: Arc::new(template), ports, ends }
+        Kind { template: Arc::new(template), ports, ends: ends.into_iter().collect() }
     }
 
     /// The links from some of this kind's ports, each to the port at the same place in `to`.

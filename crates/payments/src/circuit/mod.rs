@@ -313,11 +313,14 @@ impl<R: Design> Circuit<R::Field> for Payments<R> {
     }
 
     fn links_at(&self, active: u32, slice: SliceId) -> Result<Option<Vec<Link>>, Unavailable> {
-        let size = self.slices.map().and_then(|map| map.sizes.iter().position(|size| size.active == active));
-        let may_differ = matches!(self.role(slice), Role::Head | Role::Collector);
-        let Some(size) = size.filter(|_| may_differ) else { return Ok(None) };
-        let links = self.layout_in(size, slice).links;
-        Ok((links != self.layout(slice)?.links).then_some(links))
+        let Some(map) = self.slices.map() else { return Ok(None) };
+        let differs = |&size: &usize| match map.role(slice) {
+            Role::Head => size + 1 < map.sizes.len(),
+            Role::Collector => map.sizes[size].slots < map.slots(slice).end,
+            Role::Tree | Role::Slots | Role::Signatures => false,
+        };
+        let size = map.sizes.iter().position(|size| size.active == active).filter(differs);
+        Ok(size.map(|size| self.layout_in(size, slice).links))
     }
 
     fn plain_slices(&self) -> u32 {
