@@ -14,6 +14,7 @@ mod hostile;
 mod keys;
 mod liars;
 mod probes;
+mod restarts;
 mod startup;
 mod status;
 mod tags;

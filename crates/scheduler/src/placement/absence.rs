@@ -4,6 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use tutti_protocol::SliceId;
+
 use super::Placement;
 use crate::Config;
 use crate::workers::{WorkerId, Workers};
@@ -34,6 +36,33 @@ impl Placement {
         absent.sort_by_key(|&id| Reverse(workers[id].contact.heard_at));
         let missing = (config.workers_expected as usize).saturating_sub(staying.len());
         absent.into_iter().take(missing.max(staying.len().div_ceil(STAYING_PER_ABSENT))).collect()
+    }
+
+    /// Notes which of a key's holders are absent as a worker is told to fetch it.
+    pub(super) fn note_absent_holders(&mut self, fetcher: WorkerId, slice: SliceId, workers: &Workers) {
+        let absent =
+            Vec::from_iter(self.holders[slice as usize].iter().copied().filter(|&id| !self.is_staying(id, workers)));
+        if !absent.is_empty() {
+            self.disks[fetcher.index()].in_place_of.insert(slice, absent);
+        }
+    }
+
+    /// Calls a fetch off once a holder that was absent is back with the key. If the key is still short of copies, replication
+    /// orders another.
+    pub fn call_off_needless_fetches(&mut self, workers: &Workers) {
+        for fetcher in workers.ids() {
+            let mut in_place_of = std::mem::take(&mut self.disks[fetcher.index()].in_place_of);
+            let is_back = |id, slice| self.is_staying(id, workers) && self.held_by(id).contains(&slice);
+            let needless = in_place_of.extract_if(.., |&slice, absent| absent.iter().any(|&id| is_back(id, slice)));
+            let needless = BTreeSet::from_iter(needless.map(|(slice, _)| slice));
+            let disk = &mut self.disks[fetcher.index()];
+            if !needless.is_empty() {
+                disk.to_fetch.retain(|slice| !needless.contains(slice));
+                disk.urgent.retain(|slice| !needless.contains(slice));
+            }
+            in_place_of.retain(|slice, _| disk.to_fetch.contains(slice));
+            disk.in_place_of = in_place_of;
+        }
     }
 
     /// How many of a key's `copies` are made good now. A fleet that has just lost a part of its workers has the least time

@@ -64,6 +64,8 @@ struct Disk {
     to_fetch: Vec<SliceId>,
     /// Those of them that no other download should take bandwidth from.
     urgent: BTreeSet<SliceId>,
+    /// Those that it fetches while some of their holders are absent, each with those holders.
+    in_place_of: BTreeMap<SliceId, Vec<WorkerId>>,
     /// Since when it has had keys to fetch, and none has come.
     waiting_since: Option<Duration>,
     /// What it was last told: the keys to fetch that have not come since, and its home slices.

@@ -258,6 +258,7 @@ impl<'a> Replicator<'a> {
         if let Some((_, id)) = chosen {
             self.make_room(id, slice, out);
             self.planned_holders[slice as usize].push(id);
+            self.placement.note_absent_holders(id, slice, self.workers);
             let disk = &mut self.placement.disks[id.index()];
             if is_vital { disk.fetch_first(slice) } else { disk.to_fetch.push(slice) }
         }

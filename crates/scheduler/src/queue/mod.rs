@@ -108,7 +108,12 @@ impl Queue {
 
     /// Whether a saved batch has yet to be proven with these keys.
     pub fn awaits_proof_with(&self, set: KeySetId) -> bool {
-        self.batches.iter().any(|batch| batch.set == set && batch.saved.is_some() && !batch.has_ended())
+        self.awaited_sets().any(|awaited| awaited == set)
+    }
+
+    /// The keys of each saved batch that has no outcome yet.
+    pub fn awaited_sets(&self) -> impl Iterator<Item = KeySetId> {
+        self.batches.iter().filter(|batch| batch.saved.is_some() && !batch.has_ended()).map(|batch| batch.set)
     }
 
     /// The batch whose outcome is next.

@@ -202,6 +202,7 @@ impl Scheduler {
                 continue;
             };
             let placement = self.key_sets.placements.get_mut(&srs).expect("it was just read");
+            placement.call_off_needless_fetches(&self.workers);
             if self.startup == Startup::Complete {
                 let sizes = self.key_sets.list.iter().filter(|set| set.keys.srs == srs).flat_map(|set| set.sizes());
                 let sealed = self.queues.busy().flat_map(Queue::proving_sealed).filter(|batch| batch.srs == srs);
