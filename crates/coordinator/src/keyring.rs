@@ -27,7 +27,7 @@ use crate::options::Options;
 use crate::proof_system::{self, ProofSystem};
 use crate::splitters::Splitters;
 
-/// How long a request waits for keys to be opened. They take a second or so at full size.
+/// How long a request waits for keys to be opened. They take under a second at full size.
 const REQUEST_WAIT_MAX: Duration = Duration::from_secs(20);
 /// How long a refusal waits for the key store, which can only improve that refusal's words.
 const DIAGNOSIS_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -170,14 +170,15 @@ impl Keyring {
         self.first.store.prefer_manifest(is_wanted).await
     }
 
-    /// Starts to open the current keys of every queue in service, and waits until one of those sets is open. It is an
-    /// error only if none can be, so one queue's missing keys stop no other.
+    /// Starts to open the current keys of every queue in service, first of those with a waiting batch, and waits until one
+    /// of those sets is open. It is an error only if none can be, so one queue's missing keys stop no other.
     ///
     /// A restored ledger may name only sets that have been deleted since its backup. That is no error, since it takes a
     /// leader to change them.
     pub async fn open_any(self: &Arc<Self>, state: &State) -> anyhow::Result<()> {
-        let in_service = state.queues().into_iter().filter(|queue| !queue.is_removed);
-        let current = Vec::from_iter(in_service.map(|queue| &queue.sets[queue.sets.current]));
+        let mut in_service = Vec::from_iter(state.queues().into_iter().filter(|queue| !queue.is_removed));
+        in_service.sort_by_key(|queue| state.batches(&queue.name).next().is_none());
+        let current = Vec::from_iter(in_service.into_iter().map(|queue| &queue.sets[queue.sets.current]));
         if current.is_empty() {
             return Ok(());
         }

@@ -30,6 +30,9 @@ const CLOSED_POLL_PERIOD: Duration = Duration::from_millis(250);
 /// A set takes its memory while it is being opened, even if it then leaves.
 static OPENINGS: Starts = Starts::new(2, Duration::from_secs(2));
 
+/// The leader's first set matters most, and the largest manifest is the slowest to read. So the others ask for their turns this much later.
+const FIRST_SETS_HEAD_START: Duration = Duration::from_millis(20);
+
 /// All the folders that have one set. They change as queues with that set come and go, while the set stays open.
 type Folders = Arc<Mutex<KeyStore>>;
 
@@ -139,6 +142,9 @@ fn open_store(worker: &Worker, named: &NamedKeys) -> Result<KeyStore, tutti_keys
 /// Opens a set, and opens it again whenever the worker has been unable to prove with it.
 async fn keep_open(worker: Arc<Worker>, named: NamedKeys, folders: Folders) {
     let (mut pause, watch) = (RETRY_PAUSE, Arc::new(LayoutWatch::default()));
+    if worker.shared.view(|agenda| agenda.key_sets().and_then(<[_]>::first) != Some(&named)) {
+        tokio::time::sleep(FIRST_SETS_HEAD_START).await;
+    }
     loop {
         match open_and_serve(&worker, &named, &folders, &watch).await {
             Ok(()) => pause = RETRY_PAUSE,
