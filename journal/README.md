@@ -108,6 +108,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [An append looks at the archive again after the mirrors have answered](one-log/pauses.md) | a paused leader could confirm an entry that the copies had replaced | two more round trips for each save |
 | [A coordinator serves published outcomes from its mirror, and checks freshness for all else](one-log/coordinator.md) | an outcome never changes, so an outage of the archive need not hide it | any other read costs two round trips to the archive |
 | [A chained `POST` is saved only where it fits](overtaking-posts.md) | every guard that guessed from times made a valid batch fail | a batch that fits nowhere is refused, and gets no id |
+| [A node checks its whole circuit at every start, and keeps no cache of that](cold-start.md) | the check takes 0.12 s once it allocates nothing for each link | a restarted worker still does a batch's early work again |
 | [A request pays only for the busy queues](many-queues.md) | a cluster has 1,000 queues | a set of keys that has left memory is built again for its next batch |
 | [Describing many queues takes one pass](status-of-many-queues.md) | a stranger's `/metrics` slowed every proof | a reading still passes over the workers for each SRS |
 | [The scheduler's work follows the batches in hand, and queues that share keys have lanes](many-rollups.md) | with 121 rollups on 1,000 machines, a lost zone cost a wait of 16 s | more keys on disk and in memory; measured only on a busy host |

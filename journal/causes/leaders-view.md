@@ -71,3 +71,4 @@ Other broken promises:
 - [The status hid a standby's fault of the archive, and the gauge kept one that was over](../bugs/archive-faults-hidden-or-stale.md)
 - [After one small batch, a fleet that was far too small refused nothing](../bugs/small-batch-held-off-refusals.md)
 - [With `--serve-without-archive`, a leader that alone cannot reach the archive keeps the seat](../bugs/leader-without-its-archive-keeps-the-seat.md)
+- [Restarted workers fetched keys that others had kept](../bugs/restarted-workers-fetched-kept-keys.md)

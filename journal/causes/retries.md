@@ -68,3 +68,4 @@ Other broken promises:
 - [A new leader forgot that an operator had drained a worker](../bugs/drain-was-forgotten.md)
 - [An upload that a proxy cut short was not sent again](../bugs/broken-upload-was-final.md)
 - [The documented Python client died on a load balancer's 503](../bugs/python-client-died-on-html.md)
+- [A waiting client sat on a dead connection](../bugs/client-sat-on-a-dead-connection.md)
