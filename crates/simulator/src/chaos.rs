@@ -41,6 +41,7 @@ impl Scenario {
                 ..Network::default()
             },
             archive: None,
+            names_ids: false,
             keys: vec![Keys { workload, ..Keys::even(slices) }],
             queues: vec![Queue::default()],
             batches,

@@ -17,7 +17,7 @@ impl Scenario {
         let mut scenario = Scenario::chaos_on(seed, pick(rng, &[1, 1, 2]), pick(rng, &[1, 2]));
         let round_trip_max = Duration::from_millis(pick(rng, &[2, 10, 60]));
         let (names_ids, pack_entries) = (rng.random_bool(0.4), pick(rng, &[4, 16, 256]));
-        scenario.archive = Some(Archiving { round_trip_max, names_ids, pack_entries });
+        (scenario.archive, scenario.names_ids) = (Some(Archiving { round_trip_max, pack_entries }), names_ids);
         scenario.coordinators = pick(rng, &[1, 1, 1, 1, 1, 1, 3, 3, 3, 5]);
         scenario.machines.msm = Duration::from_millis(pick(rng, &[1, 5]));
         scenario.machines.input_bytes = 100;

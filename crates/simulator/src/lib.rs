@@ -44,10 +44,10 @@ mod world;
 mod zones;
 
 pub use model::{slice_cost, tasks};
-pub use referee::{BatchRecord, QueueRecord, Record, Tally, Violation, WorkerRecord};
+pub use referee::{BatchRecord, CoreTime, QueueRecord, Record, Tally, Violation, WorkerRecord};
 pub use scenario::{
     Archiving, Batch, Defect, Departure, Disaster, Downloads, Fault, Filling, Flaw, Interruption, Keys, Kind,
-    LeaderCosts, Lie, Machines, Network, Operation, Outage, Queue, Scenario, SlowPath, Target, When,
+    LeaderCosts, Lie, Machines, Network, Operation, Outage, Queue, Scaling, Scenario, SlowPath, Target, When,
 };
 
 /// Plays a scenario to its end, or to the first broken promise.

@@ -102,6 +102,10 @@ enum Command {
         /// The slots before all batches are full.
         #[arg(long, default_value_t = 2)]
         before_peak: u32,
+        /// One more queue sends a tiny batch twice a second.
+        // Off, since the target has no such queue. Turn it on to play the run in journal/sealed-work-first.md.
+        #[arg(long)]
+        trickle: bool,
         /// The first seed.
         #[arg(long, default_value_t = 0)]
         from: u64,
@@ -239,6 +243,7 @@ fn main() -> ExitCode {
             slowness,
             spot_share,
             before_peak,
+            trickle,
             from,
             seeds,
             slowest,
@@ -251,6 +256,7 @@ fn main() -> ExitCode {
                 slowness,
                 spot_share,
                 before_peak,
+                has_trickle: trickle,
                 ..Slots::new(circuit, workers)
             };
             slot_tables::print(slots, faults, from..from + seeds, slowest, trace)

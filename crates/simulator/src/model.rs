@@ -109,6 +109,11 @@ pub fn mix(words: impl IntoIterator<Item = u64>) -> u64 {
     })
 }
 
+/// A number from 0 to 1 that follows from these words.
+pub fn share(words: impl IntoIterator<Item = u64>) -> f64 {
+    mix(words) as f64 / u64::MAX as f64
+}
+
 /// What stands for a batch's id and seed in its challenges. Each job has a seed of its own, so a proof is right only for the
 /// job that the ledger has saved under that id.
 pub fn with_seed(id: u64, job: tutti_protocol::JobId) -> u64 {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_protocol::{JobId, RunId};
+use tutti_protocol::{JobId, RunId, SliceId, TaskId};
 use tutti_records::{Digest, Progress};
 use tutti_scheduler::{Failure, Outcome, Stats, Summary};
 
@@ -41,6 +41,8 @@ pub struct Record {
     pub keys_fetched: u32,
     /// How often a key was read from a worker's disk into its memory, after the cluster was ready.
     pub keys_loaded: u32,
+    /// How often a slice was given a new home since then.
+    pub homes_moved: u32,
     /// The workers that were quarantined.
     pub quarantined: BTreeSet<u32>,
     /// How often the operator had to restart a worker that was always wrong, since the floor counted on it.
@@ -135,6 +137,14 @@ pub struct BatchRecord {
     pub work: f64,
     /// The time that the work took, summed over all cores.
     pub busy: Duration,
+    /// What all the cores did between its seal and its outcome.
+    pub beside: CoreTime,
+    /// How many witnesses were built for it.
+    pub witnesses: u32,
+    /// By slice: the worker that began it.
+    pub starts: BTreeMap<SliceId, u32>,
+    /// How many of its MSMs had no shifted copies.
+    pub cold_msms: u32,
     /// The retry hint of each refusal that it met.
     pub hints: Vec<Duration>,
     /// How often a worker tried a poisoned input of it, or passed its limit for a witness.
@@ -147,6 +157,17 @@ pub struct BatchRecord {
     pub bytes_per_slice_max: usize,
     /// What the scheduler made of it.
     pub stats: Stats,
+}
+
+/// The time of all cores, by whom it was for.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CoreTime {
+    /// For the batch itself.
+    pub own: Duration,
+    /// For other batches that were sealed.
+    pub sealed: Duration,
+    /// For open batches.
+    pub open: Duration,
 }
 
 /// The most that a worker may write for one slice of one proof.
@@ -183,6 +204,8 @@ pub struct Referee {
     pub now: Duration,
     /// What each job is to prove, and when it was sealed, if it has been.
     jobs: BTreeMap<JobId, (Statement, Option<Duration>)>,
+    /// The batches that have been sealed, and have no outcome.
+    waiting: BTreeSet<usize>,
     /// The results of the MSMs that workers have finished for open batches.
     early_msms: BTreeSet<u64>,
     /// The workers that have given a wrong answer.
@@ -260,11 +283,38 @@ impl Referee {
 
     pub fn sealed(&mut self, job: JobId) {
         self.jobs.get_mut(&job).expect("a job is opened first").1 = Some(self.now);
+        let batch = self.statement(job).index;
+        self.waiting.extend(self.record.batches[batch].wait.is_zero().then_some(batch));
     }
 
     /// The leader does something that only a sealed batch may have done.
     pub fn require_sealed(&mut self, job: JobId, what: &str) {
         self.require(self.jobs[&job].1.is_some(), "seal", || format!("{job:?} gets {what} before its seal"));
+    }
+
+    /// A worker has begun a task of this nominal cost.
+    pub fn began_task(&mut self, worker: u32, run: RunId, task: TaskId, cost: f64, is_cold: bool) {
+        let record = self.batch_of(run.job);
+        record.work += cost;
+        record.cold_msms += u32::from(is_cold);
+        if task == TaskId::WITNESS {
+            record.witnesses += 1;
+            record.starts.entry(run.slice).or_insert(worker);
+        }
+    }
+
+    /// Cores have spent this time on a job.
+    pub fn computed_for(&mut self, job: JobId, time: Duration) {
+        let (Statement { index, .. }, sealed_at) = &self.jobs[&job];
+        self.record.batches[*index].busy += time;
+        for &batch in &self.waiting {
+            let CoreTime { own, sealed, open } = &mut self.record.batches[batch].beside;
+            *match sealed_at {
+                _ if batch == *index => own,
+                Some(_) => sealed,
+                None => open,
+            } += time;
+        }
     }
 
     /// A worker has finished an MSM for a slice, with this result.
@@ -331,6 +381,7 @@ impl Referee {
         self.require(id == next, "P3", || format!("id {id} was published before {next}"));
         self.require(statement.queue == queue, "P1", || format!("queue {queue} has another's batch as id {id}"));
         let reason = self.judge(id, job, &statement, &outcome);
+        self.waiting.remove(&statement.index);
         let record = &mut self.record.batches[statement.index];
         (record.reason, record.keys, record.wait) = (reason, statement.keys, self.now - record.submitted_at);
         self.record.queues[queue].deadlines_missed += u64::from(outcome[0] == LATE_PROOF);

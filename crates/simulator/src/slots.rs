@@ -14,7 +14,8 @@ use crate::churn::NOTICE;
 use crate::target::{Fleet, GIGABIT, SLOT, ZONE};
 use crate::world::NOISY_FACTOR;
 use crate::{
-    Batch, Departure, Fault, Filling, Keys, LeaderCosts, Machines, Queue, Record, Scenario, SlowPath, Target, When,
+    Batch, Departure, Fault, Filling, Keys, LeaderCosts, Machines, Queue, Record, Scaling, Scenario, SlowPath, Target,
+    When,
 };
 
 /// The slices of each smaller size, for keys whose largest has [`LARGEST_SIZE`]. Keys with fewer sizes skip some.
@@ -31,6 +32,8 @@ const LEADER_LINKS_MAX: f64 = 2.0;
 /// The leader's zone is slow for this long, and is then cut off for a minute.
 const SLOW_FOR: Duration = Duration::from_secs(30);
 const MINUTE: Duration = Duration::from_secs(60);
+const TRICKLE_GAP: Duration = Duration::from_millis(500);
+const CUT_SECONDS_AFTER_SEAL: Range<f64> = 0.5..3.0;
 /// When all the spot machines go, they do so within this time.
 const SPOT_LOSS_TIME: Duration = Duration::from_secs(2);
 /// A spot machine's successor starts after this.
@@ -54,6 +57,8 @@ pub enum Faults {
     Small,
     /// At the peak the leader's zone is slow, and is then lost.
     Zone,
+    /// The leader's zone is cut off in the middle of a proof, and stays so. No other machine goes.
+    Cut,
     /// The small faults, and then the zone's.
     Every,
     /// At the peak all the spot machines are given two seconds' notice.
@@ -81,6 +86,8 @@ pub struct Slots {
     pub spot_share: f64,
     /// How many slots come before the peak.
     pub before_peak: u32,
+    /// Whether one more queue, with the same settings as the first, sends a tiny batch twice a second.
+    pub has_trickle: bool,
     /// The scheduler's tuning.
     pub tuning: Tuning,
 }
@@ -141,7 +148,7 @@ impl Shape {
         let early = (f64::from(self.hash + self.plain) * fill).ceil() as u32;
         let size = keys.workload.smaller_sizes.iter().copied().find(|&size| size >= early + self.late);
         let late_share = 1.0 - f64::from(early + self.late) / f64::from(size.unwrap_or(self.slices()));
-        let filling = Filling { time, swing: 0.3, more_heads: self.late - 1, late_share, interruption: None };
+        let filling = Filling { time, swing: 0.3, more_heads: self.late - 1, late_share, ..Filling::default() };
         Batch { size, filling: Some(filling), ..Batch::default() }
     }
 }
@@ -158,6 +165,7 @@ impl Slots {
             slowness: 1.0,
             spot_share: 0.5,
             before_peak: 2,
+            has_trickle: false,
             tuning: Tuning::default(),
         }
     }
@@ -168,6 +176,12 @@ impl Slots {
         let peak = self.peak(faults);
         let mut scenario = self.calm(rng, seed, peak.clone());
         if faults == Faults::None {
+            return scenario;
+        }
+        if faults == Faults::Cut {
+            let after = SLOT + Duration::from_secs_f64(rng.random_range(CUT_SECONDS_AFTER_SEAL));
+            let loss = Fault::LoseZone { zone: ZONE, length: MINUTE, is_cut: true, has_leader: true };
+            scenario.faults.push((When { batch: peak.start as usize + 1, after }, loss));
             return scenario;
         }
         scenario.transient_workers = (f64::from(self.workers) * self.spot_share).round() as u32;
@@ -206,7 +220,7 @@ impl Slots {
     pub fn peak(&self, faults: Faults) -> Range<u32> {
         let slots = match faults {
             Faults::None | Faults::SpotWithNotice | Faults::SpotInSilence => 5,
-            Faults::Small => 6,
+            Faults::Small | Faults::Cut => 6,
             Faults::Zone => 10,
             Faults::Every => 16,
         };
@@ -244,6 +258,16 @@ impl Slots {
                 (delay, time, sealed_at) = (time, SLOT * slots, sealed_at + SLOT * slots);
             }
         }
+        if let Circuit::Rollup = self.circuit {
+            refine(&mut scenario);
+        }
+        if self.has_trickle {
+            let batch = Batch { queue: self.rollups, delay: TRICKLE_GAP, ..Batch::default() };
+            scenario.batches.extend(vec![batch; (SLOT * (peak.end + 1)).div_duration_f64(TRICKLE_GAP) as usize]);
+            let settings = scenario.queues[0].settings;
+            scenario.queues.push(Queue { keys: scenario.keys.len(), settings, added_after: None });
+            scenario.keys.push(Keys { srs: 3, slice_size: 0.01, ..Keys::as_measured(2, 0) });
+        }
         scenario
     }
 
@@ -254,8 +278,19 @@ impl Slots {
         let msms = Circuit::Payments.shapes()[0].keys(0).batch_msms();
         let msm = Duration::from_secs_f64(BATCH_CORE_SECONDS * self.slowness * mean_speed / msms);
         let input_bytes = (BATCH_BYTES * largest.payments) as usize / largest.slices() as usize;
-        Machines { msm, input_bytes, runs_max: 16, cost_error: 1.0, away_slowness: 1.1, ..machines }
+        Machines { msm, input_bytes, runs_max: 16, cost_error: 1.0, cold_slowness: 1.1, ..machines }
     }
+}
+
+/// Adds what the workers' logs of each task have shown. Only the runs of `rollup` had such logs.
+fn refine(scenario: &mut Scenario) {
+    let scaling = Scaling { witness: 0.1, msm: 0.9, other: 0.67 };
+    scenario.machines =
+        Machines { cold_slowness: 1.15, copies_msms: 20.0, away_msms: 0.15, scaling, ..scenario.machines };
+    scenario.network.archive_round_trip_max = Duration::from_millis(40);
+    scenario.network.sync_max = Duration::from_millis(200);
+    scenario.names_ids = true;
+    scenario.batches.iter_mut().flat_map(|batch| &mut batch.filling).for_each(|filling| filling.has_bursts = true);
 }
 
 /// The seconds from each seal in a queue to its outcome. They include any time for which the batch was refused.

@@ -40,6 +40,7 @@ fn filling(rng: &mut ChaCha8Rng, slices: u32, proof: Duration) -> Filling {
     let longest = Duration::from_secs(if rng.random_bool(0.05) { 600 } else { 30 });
     let time = pick(rng, &[proof / 4, proof, proof * 3, longest]);
     Filling {
+        has_bursts: false,
         more_heads: 0,
         time,
         swing: rng.random(),

@@ -27,8 +27,14 @@ pub struct Machines {
     pub noisy_spell: Duration,
     /// How far the true cost of each kind of work is from its nominal cost, as a factor either way.
     pub cost_error: f64,
-    /// How many times as long an MSM takes away from its slice's home, which alone has the key's shifted copies.
-    pub away_slowness: f64,
+    /// How many times as long an MSM takes without its key's shifted copies. Only a home has those, once it has had the time.
+    pub cold_slowness: f64,
+    /// What one key's copies take to make, with the cores that wait meanwhile.
+    pub copies_msms: f64,
+    /// What a slice takes to start away from its home, which alone keeps its key and its layout in memory.
+    pub away_msms: f64,
+    /// What a task gains from more threads.
+    pub scaling: Scaling,
     /// If the workers share one host's cores, how many it has.
     pub cores: Option<u32>,
     /// How many hosts the workers are dealt over, if not one each.
@@ -43,6 +49,17 @@ pub struct Machines {
     pub kinds: &'static [Kind],
     /// The zones, which the workers take in turn. An empty name is no zone.
     pub zones: &'static [&'static str],
+}
+
+/// A task on `n` threads is `n` to this power times faster.
+#[derive(Clone, Copy, Debug)]
+pub struct Scaling {
+    /// For the witness.
+    pub witness: f64,
+    /// For an MSM.
+    pub msm: f64,
+    /// For any other task.
+    pub other: f64,
 }
 
 /// A kind of machine.
@@ -70,7 +87,10 @@ impl Machines {
         noisy_share: 0.1,
         noisy_spell: Duration::from_secs(60),
         cost_error: 1.15,
-        away_slowness: 1.0,
+        cold_slowness: 1.0,
+        copies_msms: 0.0,
+        away_msms: 0.0,
+        scaling: Scaling { witness: 0.8, msm: 0.8, other: 0.8 },
         cores: None,
         hosts: None,
         runs_max: 2,
@@ -145,6 +165,8 @@ pub struct Network {
     pub bytes_per_second: f64,
     /// The longest that a call to the archive takes, unless [`Archiving`] says otherwise.
     pub archive_round_trip_max: Duration,
+    /// The longest that the disks take to sync a body, after its seal.
+    pub sync_max: Duration,
     /// The chance, for each message, of being held up, of being repeated, and of overtaking the report before it.
     pub mischief: f64,
     /// The chance that a call to the archive or to a mirror fails, with its write applied now, later, twice or never.
@@ -192,6 +214,7 @@ impl Default for Network {
             delay: Duration::from_micros(200),
             bytes_per_second: 1e8,
             archive_round_trip_max: Duration::from_millis(4),
+            sync_max: Duration::ZERO,
             mischief: 0.0,
             store_errors: 0.0,
             downloads: None,
@@ -204,8 +227,6 @@ impl Default for Network {
 pub struct Archiving {
     /// The longest that a call to the archive takes.
     pub round_trip_max: Duration,
-    /// Whether clients name each batch's id. Only every third batch then has an idempotency key.
-    pub names_ids: bool,
     /// How many entries a pack has.
     pub pack_entries: u64,
 }

@@ -7,7 +7,7 @@ mod traffic;
 use tutti_scheduler::Config;
 
 pub use self::faults::{Defect, Departure, Disaster, Fault, Lie, Operation, Outage, Target, When};
-pub use self::machines::{Archiving, Downloads, Kind, LeaderCosts, Machines, Network, SlowPath};
+pub use self::machines::{Archiving, Downloads, Kind, LeaderCosts, Machines, Network, Scaling, SlowPath};
 pub use self::traffic::{Batch, Filling, Flaw, Interruption, Keys, Queue};
 
 /// One run of the simulator.
@@ -33,6 +33,8 @@ pub struct Scenario {
     pub network: Network,
     /// What [disasters](Fault::Disaster) need. With `None` the archive is quick, and clients read only outcomes.
     pub archive: Option<Archiving>,
+    /// Whether clients name each batch's id. Only every third batch then has an idempotency key.
+    pub names_ids: bool,
     /// The sets of keys in the key store.
     pub keys: Vec<Keys>,
     /// The rollups.
@@ -65,6 +67,7 @@ impl Scenario {
             leader_costs: None,
             network: Network::default(),
             archive: None,
+            names_ids: false,
             keys: vec![Keys::even(slices)],
             queues: vec![Queue::default()],
             batches: vec![batch; batches],

@@ -115,6 +115,8 @@ pub struct Filling {
     pub time: Duration,
     /// How unevenly it fills, from 0 to 1. The gap between two inputs swings by this share either way.
     pub swing: f64,
+    /// Whether it fills in bursts, as in `tutti bench`, and not by that swing.
+    pub has_bursts: bool,
     /// So many more of its first slices need the whole batch.
     pub more_heads: u32,
     /// The share of its slices, the last ones, whose inputs come only with the seal.

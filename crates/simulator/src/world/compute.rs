@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_protocol::{RunId, TaskId, Usage};
+use tutti_protocol::{RunId, Task, TaskId, Usage};
 use tutti_scheduler::{TaskResult, Work};
 
 use super::World;
@@ -16,8 +16,6 @@ use crate::{Lie, Machines};
 const STEP_MSMS: f64 = 0.1;
 const EMPTY_TASK_MSMS: f32 = 0.001;
 const LOAD_KEY_MSMS: f64 = 0.12;
-/// A task on `n` threads is `n` to this power times faster: 5.3 times on eight, as measured.
-const THREAD_SCALING: f64 = 0.8;
 
 /// A task that is running.
 pub(super) struct Computing {
@@ -60,18 +58,20 @@ impl World<'_> {
         let cost = if empty_tasks.contains(work.task) { EMPTY_TASK_MSMS } else { task.cost };
         let cost = cost + set.workload.tasks.cost_without_reuse(work.task.into(), work.computed | empty_tasks);
         let nominal = f64::from(cost * set.workload.slice_costs[slice]);
-        let is_away = task.needs_key && !self.process(index).homes.contains(&work.key);
-        let slowness = self.cost_error(task) * if is_away { self.scenario.machines.away_slowness } else { 1.0 };
+        self.make_copies(index);
+        let is_cold = task.needs_key && !self.process(index).homes.has_copies(work.key);
+        let slowness = self.cost_error(task) * if is_cold { self.scenario.machines.cold_slowness } else { 1.0 };
         let mut left = nominal * slowness + if is_loading { LOAD_KEY_MSMS } else { 0.0 };
         if work.task == TaskId::WITNESS {
-            let Machines { msm, crash_time, witness_time_extra, .. } = self.scenario.machines;
+            let Machines { msm, crash_time, witness_time_extra, away_msms, .. } = self.scenario.machines;
+            left += if self.process(index).homes.has(work.key) { 0.0 } else { away_msms };
             left = match Input::of(&work.input) {
                 Input::Valid | Input::Invalid => left + witness_time_extra.div_duration_f64(msm),
                 Input::Fatal => left + crash_time.div_duration_f64(msm),
                 Input::Endless => f64::INFINITY,
             };
         }
-        self.referee.batch_of(work.run.job).work += nominal;
+        self.referee.began_task(index, work.run, work.task, nominal, is_cold);
         self.computing += 1;
         self.tasks_begun += 1;
         let (number, step, core_time) = (self.tasks_begun, (self.now, 1.0), Duration::ZERO);
@@ -99,6 +99,7 @@ impl World<'_> {
         let Computing { work, run, is_dropped, core_time, .. } =
             self.process(index).tasks.remove(&number).expect("it was just seen");
         self.computing -= 1;
+        self.process(index).homes.busy_until = now;
         let finish = if work.task != TaskId::WITNESS {
             TaskResult::Done(self.reply(index, run, &work, is_dropped), core_time)
         } else if is_stopped || Input::of(&work.input) == Input::Fatal {
@@ -133,8 +134,14 @@ impl World<'_> {
         computing.step = (now, cores);
         // Waiting for a core does not count, so this leaves out what slows the worker down.
         computing.used += msm.mul_f64(msms * slice_size);
-        let time = self.time_for(index, msms * slice_size / cores.powf(THREAD_SCALING));
-        self.referee.batch_of(job).busy += time.mul_f64(cores);
+        let task = computing.work.task;
+        let scaling = match &self.scenario.keys[self.keys_of(job)].workload.tasks[task] {
+            _ if task == TaskId::WITNESS => self.scenario.machines.scaling.witness,
+            Task { needs_key: true, .. } => self.scenario.machines.scaling.msm,
+            _ => self.scenario.machines.scaling.other,
+        };
+        let time = self.time_for(index, msms * slice_size / cores.powf(scaling));
+        self.referee.computed_for(job, time.mul_f64(cores));
         self.after_for_worker(time, index, WorkerStep::Stepped(number));
     }
 

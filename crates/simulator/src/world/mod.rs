@@ -9,6 +9,7 @@ mod compute;
 mod coordinator;
 mod disasters;
 mod faults;
+mod homes;
 mod inbox;
 mod keys;
 mod links;

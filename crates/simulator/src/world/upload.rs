@@ -20,6 +20,9 @@ use crate::statement::Statement;
 const LEFTOVER_TIME_MAX: Duration = Duration::from_secs(16);
 /// A client writes a batch in about this many parts at most, so a large batch's inputs come several at a time.
 const PARTS_MAX: u32 = 256;
+/// `tutti bench` fills a batch at so many rates in turn, of which one may be so many times another.
+const BURSTS: usize = 18;
+const BURST_RATIO_MAX: f64 = 10.0;
 
 /// A client's connection to a leader, until the scheduler answers the seal.
 #[derive(Clone, Copy)]
@@ -189,7 +192,11 @@ impl World<'_> {
         };
         let term = self.leading(index).term.clone();
         let last_known = self.referee.known(statement.queue).last_accepted;
+        let sync = self.scenario.network.sync_max.mul_f64(model::share([self.scenario.seed, job.0]));
         let save = async move {
+            if !sync.is_zero() {
+                tokio::time::sleep(sync).await;
+            }
             let mut upload = term.upload();
             upload.push(body);
             let sealed = upload.seal(new.digest, model::seed_of(job)).await?;
@@ -205,7 +212,7 @@ impl World<'_> {
     pub(super) fn named_id(&self, batch: usize) -> Option<BatchId> {
         let batches = &self.scenario.batches[..=batch];
         let place = || batches.iter().filter(|other| other.queue == batches[batch].queue).count() as u64;
-        self.scenario.archive.filter(|archive| archive.names_ids).map(|_| place())
+        self.scenario.names_ids.then(place)
     }
 
     pub(super) fn idempotency_key(&self, batch: usize) -> Option<String> {
@@ -230,8 +237,19 @@ impl World<'_> {
         if slice <= filling.more_heads || filled >= 1.0 {
             return filling.time;
         }
+        let origin = [self.scenario.seed, statement.index as u64];
+        if filling.has_bursts {
+            let rate = |burst| BURST_RATIO_MAX.powf(model::share(origin.into_iter().chain([burst as u64])));
+            let rates: [f64; BURSTS] = std::array::from_fn(rate);
+            let (mut left, mut bursts) = (filled * rates.iter().sum::<f64>(), 0.0);
+            for rate in rates {
+                bursts += (left / rate).clamp(0.0, 1.0);
+                left -= rate;
+            }
+            return filling.time.mul_f64(bursts / BURSTS as f64);
+        }
         // The traffic rises and falls twice, from a point that differs for each batch.
-        let phase = model::mix([self.scenario.seed, statement.index as u64]) as f64 / u64::MAX as f64 * TAU;
+        let phase = model::share(origin) * TAU;
         let swing = filling.swing * ((2.0 * TAU * filled + phase).sin() - phase.sin()) / (2.0 * TAU);
         filling.time.mul_f64((filled + swing).clamp(0.0, 1.0))
     }

@@ -11,6 +11,7 @@ use tutti_protocol::{JobId, KeyId, Order, Report, RunId, TaskId, TaskSet};
 use tutti_scheduler::{Agenda, Machine, TaskResult};
 
 use super::compute::Computing;
+use super::homes::Homes;
 use super::news::WorkerStep;
 use super::{Step, World};
 use crate::{Lie, Machines, model};
@@ -62,8 +63,7 @@ pub(super) struct Process {
     pub memory: Vec<Rc<()>>,
     /// The keys in memory, the last one used at the back.
     pub keys: VecDeque<KeyId>,
-    /// The slices that it was last told to be the home of.
-    pub homes: BTreeSet<KeyId>,
+    pub homes: Homes,
     /// The tasks that are running, by number.
     pub tasks: BTreeMap<u64, Computing>,
     /// The MSMs that it has finished and not been told to drop, each with the number of challenges that it needed.
@@ -163,7 +163,7 @@ impl World<'_> {
             has_lied: false,
             memory: self.scenario.keys.iter().map(|_| Rc::default()).collect(),
             keys: VecDeque::new(),
-            homes: BTreeSet::new(),
+            homes: Homes::since(self.now),
             tasks: BTreeMap::new(),
             finished: BTreeSet::new(),
             last_done: None,
@@ -338,8 +338,13 @@ impl World<'_> {
             }),
             Order::Discard(discarded) => process.forget(|run| run == *discarded),
             Order::Keys { srs, home_slices, .. } => {
-                process.homes.retain(|key| key.srs != *srs);
-                process.homes.extend(home_slices.iter().map(|&slice| KeyId { srs: *srs, slice }));
+                self.make_copies(index);
+                let has_begun = self.client.has_begun;
+                let is_warm = !has_begun || self.scenario.machines.copies_msms == 0.0;
+                let homes = &self.process(index).homes;
+                let new = home_slices.iter().filter(|&&slice| has_begun && !homes.has(KeyId { srs: *srs, slice }));
+                self.referee.record.homes_moved += new.count() as u32;
+                self.process(index).homes.follow(*srs, home_slices, is_warm);
             }
             Order::Expect(job) => process.expected = *job,
             Order::Reset | Order::Restart => {

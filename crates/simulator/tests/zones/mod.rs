@@ -96,7 +96,7 @@ fn longest_waits_and_refusals(load: Slots, seed: u64, faults: Faults) -> (f64, f
     let record = run(&scenario).unwrap();
     let leaders_lost = match faults {
         Faults::None | Faults::SpotWithNotice | Faults::SpotInSilence => 0,
-        Faults::Small | Faults::Zone => 1,
+        Faults::Small | Faults::Zone | Faults::Cut => 1,
         Faults::Every => 2,
     };
     assert_eq!(record.terms, 1 + leaders_lost, "seed {seed} of {load:?}");
