@@ -29,7 +29,8 @@ pub struct Tuning {
     pub level_margin: f32,
     /// Once the queues' cadences take this share of the cores, even the next batch's early work counts as pressing.
     pub crowded_load: f32,
-    /// A crowded batch with more slices than this for each core still has its last tasks of each round helped.
+    /// Batches with more slices than this for each core fill the fleet. Early work waits for them, and even a crowded one has
+    /// its last tasks of each round helped.
     pub wide_slices_per_core: f32,
 
     /// A worker with more slices of a batch than this replies for groups of them. With fewer, it sends few bytes anyway.

@@ -3,6 +3,7 @@
 mod common;
 mod neighbours;
 mod shrinking;
+mod slots;
 mod zones;
 
 use std::time::Duration;

@@ -174,6 +174,18 @@ impl Queue {
         self.batches.iter().filter(|batch| !batch.is_open()).filter_map(Batch::proving)
     }
 
+    /// The others, each with the time at which the cadence would have it sealed.
+    pub fn proving_open(&self) -> impl Iterator<Item = (&ProvingBatch, Duration)> {
+        let open = self.batches.iter().filter(|batch| batch.is_open());
+        open.filter_map(|batch| Some((batch.proving()?, batch.first_opened_at + self.settings.cadence)))
+    }
+
+    /// How many slices a batch will have. An open one is taken to be like the queue's recent ones.
+    pub fn likely_slices(&self, batch: &ProvingBatch) -> usize {
+        let recent = self.history.sizes.with(batch.set).max().filter(|_| batch.is_open);
+        recent.map_or(batch.slices.len(), |slices| batch.slices.len().min(slices as usize))
+    }
+
     fn first_unfinished(&self) -> Option<JobId> {
         self.batches.iter().find(|batch| !batch.has_ended()).map(|batch| batch.job)
     }

@@ -109,6 +109,8 @@ pub(crate) struct Plan {
     pub is_round_ending: bool,
     /// Whether, at the last plan, other batches pressed for the cores that it would waste in ending sooner.
     pub is_crowded: bool,
+    /// Whether it is open, and its new slices go to nobody while sealed batches fill the fleet.
+    pub is_postponed: bool,
     /// The zones that it leaves to a larger batch, since their round trips would cost it more than their cores save.
     pub slow_zones: Vec<Arc<str>>,
     /// When its tasks are next planned, unless it is one of the most urgent batches. A new round is planned at once.

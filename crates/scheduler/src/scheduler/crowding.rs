@@ -69,6 +69,6 @@ impl Scheduler {
 }
 
 /// A queue's batches that have a deadline, and wait only for workers.
-fn pressing(queue: &Queue) -> impl Iterator<Item = &ProvingBatch> {
+pub(super) fn pressing(queue: &Queue) -> impl Iterator<Item = &ProvingBatch> {
     queue.proving_sealed().filter(|batch| queue.settings.deadline.is_some() && !batch.is_blocked())
 }

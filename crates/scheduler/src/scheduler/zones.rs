@@ -41,11 +41,9 @@ impl Scheduler {
         }
     }
 
-    /// The time of one core for an average round after the seal. An open batch is taken to be like its queue's recent ones.
+    /// The time of one core for an average round after the seal.
     fn round_work(&self, queue: &Queue, batch: &ProvingBatch) -> Duration {
-        let recent = queue.history.sizes.with(batch.set).max().filter(|_| batch.is_open);
-        let slices = recent.map_or(batch.slices.len(), |slices| batch.slices.len().min(slices as usize));
-        let cost = self.key_sets.costs_in_use(batch.set).after_seal(slices);
+        let cost = self.key_sets.costs_in_use(batch.set).after_seal(queue.likely_slices(batch));
         self.workers.task_time(batch.srs).mul_f32(cost / batch.table.rounds().len() as f32)
     }
 }
