@@ -2,6 +2,8 @@
 //!
 //! Stealing begins once a worker has done its part in a round. A machine that is slow, or has been given too much, then holds
 //! that round for as long as its tasks take to move, and the next round too. Levelling moves its slices earlier, and whole.
+//!
+//! An open batch is not levelled. Its homes are even only once all its slices have come, and only a home has shifted copies.
 
 use std::collections::BinaryHeap;
 
@@ -52,7 +54,7 @@ impl Planner<'_> {
         }
         let end = giver.end_of_proof(0.0, view);
         let mut best: Option<(f32, Move)> = None;
-        // Nobody can say how long an open batch will wait, so no work is repeated for it. What a worker has kept of an
+        // Nobody can say how long a blocked batch will wait, so no work is repeated for it. What a worker has kept of an
         // earlier upload is not known until it reports.
         let may_move = |run: &&Run| if run.done.is_empty() { run.resumes.is_none() } else { !view.is_held_up };
         for run in giver.runs.iter().filter(may_move).filter(|run| !(run.wanted - run.done).is_empty()) {

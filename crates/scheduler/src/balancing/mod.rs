@@ -102,10 +102,10 @@ pub(crate) fn plan(view: View, may_balance: bool) -> Vec<Move> {
     planner.cover();
     planner.relieve_unwanted();
     let moves_max = planner.moves.len() + MOVES_MAX;
-    if planner.view.is_up_to_date && (may_balance || planner.view.is_held_up) {
-        planner.level(moves_max);
-    }
     if may_balance {
+        if planner.view.is_up_to_date {
+            planner.level(moves_max);
+        }
         planner.balance(moves_max);
     }
     planner.moves

@@ -129,7 +129,7 @@ fn a_worker_that_would_end_the_proof_late_gives_whole_slices_to_a_busy_one() {
 }
 
 #[test]
-fn before_the_seal_only_slices_that_nobody_has_begun_are_levelled() {
+fn while_a_batch_is_held_up_only_slices_that_nobody_has_begun_are_levelled() {
     let runs = (0..5).map(|slice| run(slice, if slice < 4 { &[WITNESS] } else { &[] }, &ALL)).collect();
     let moves =
         plan_with(vec![Forecast { runs, cores: 4, ..worker(&[0]) }, worker(&[5])], |view| view.is_held_up = true);

@@ -36,3 +36,13 @@ fn early_work_does_not_wait_if_it_would_then_be_late() {
         assert!(batch.beside.open > batch.beside.own / 20, "{:?}", batch.beside);
     }
 }
+
+#[test]
+fn slices_begin_at_their_homes_and_so_nearly_all_have_their_copies() {
+    let mut scenario = scenario(1, false);
+    (scenario.machines.spread, scenario.machines.noisy_share) = (0.0, 0.0);
+    for batch in batches(&scenario) {
+        let msms: u32 = batch.msms.iter().sum();
+        assert!(batch.cold_msms < msms / 12, "{} of {msms}", batch.cold_msms);
+    }
+}
