@@ -43,6 +43,16 @@ fn the_earliest_deadline_goes_first() {
 }
 
 #[test]
+fn a_batch_has_its_due_time_while_it_is_still_being_saved() {
+    let mut scenario = Scenario { names_ids: true, ..queues(&[(USUAL, &[0.0]), (URGENT, &[3.0])]) };
+    scenario.network.sync_max = seconds(2.5);
+    for seed in 0..4 {
+        let waits = waits(&Scenario { seed, ..scenario.clone() });
+        assert!(waits[1] < 1.05, "seed {seed}: {waits:?}");
+    }
+}
+
+#[test]
 fn a_small_batch_passes_a_large_one_unless_its_deadline_is_longer_or_the_large_one_is_long_overdue() {
     let has_passed = |large, small, after| {
         let mut scenario = queues(&[(large, &[0.0]), (small, &[after])]);

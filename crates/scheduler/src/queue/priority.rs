@@ -19,7 +19,7 @@ const OVERRUN_MAX: f32 = 1.5;
 /// tasks are given to many workers in turn while those are busy with long ones, and that repeated work delays nobody.
 const OVERRUN_CORE_TIME_MIN: Duration = Duration::from_secs(5);
 /// Once workers have begun on more batches than this that came to no proof, a queue's open batches go last until it has
-/// one. A save would show nothing: a batch that is cancelled, or breaks the chain, costs its client no turn.
+/// one, and its sealed ones get a due time only once they are saved. A save would show nothing: a batch that is cancelled, or breaks the chain, costs its client no turn.
 const BATCHES_WASTED_MAX: usize = 2;
 /// A batch is *large* beside another, and that one *small*, if it has this many times the work.
 pub(crate) const LARGE_TIMES_MIN: f32 = 4.0;
@@ -89,6 +89,8 @@ struct Holder {
     due_at: Duration,
     /// The work that the batch had taken when it got its due time.
     work_before: f32,
+    /// Whether it has used the reservation up.
+    is_charged: bool,
 }
 
 /// What a batch with a due time asks of the fleet.
@@ -146,7 +148,8 @@ impl Queue {
     /// Takes the due time from a batch that has ended or has overrun, and gives one to the oldest if a cadence has passed.
     /// Since `overloaded_since`, if ever, some batch with a due time has been late at every moment.
     pub(super) fn renew_reservation(&mut self, sets: &KeySets, overloaded_since: Option<Duration>, now: Duration) {
-        let Reservation { renews_at, holder, last_served_at, .. } = &mut self.reservation;
+        self.charge_reservation(now);
+        let Reservation { renews_at, holder, last_served_at, batches_wasted } = &mut self.reservation;
         let oldest = self.batches.iter().find(|it| !it.has_ended() && !it.is_open());
         let starved_since = overloaded_since.zip(oldest).map(|(since, it)| it.sealed_at.unwrap_or(now).max(since));
         let is_starved = starved_since.is_some_and(|since| now >= since.max(*last_served_at) + self.settings.cadence);
@@ -160,13 +163,25 @@ impl Queue {
         let work_max = cost.map_or(f32::MAX, |cost| cost * OVERRUN_MAX);
         let is_tiny = oldest.proving().is_none_or(|batch| batch.account.core_time < OVERRUN_CORE_TIME_MIN);
         holder.take_if(|holder| holder.job != oldest.job || (work - holder.work_before > work_max && !is_tiny));
-        // An upload may yet be withdrawn, or be passed by another, and would then have used the reservation up.
-        if holder.is_none() && now >= *renews_at && oldest.saved.is_some() {
-            let (sealed_at, cadence) = (oldest.sealed_at.unwrap_or(now), self.settings.cadence);
-            let start = sealed_at.max(*renews_at);
-            *holder = Some(Holder { job: oldest.job, due_at: start + deadline, work_before: work });
+        // The rounds need not wait for the save, which slow disks may take seconds for.
+        let is_trusted = oldest.saved.is_some() || *batches_wasted <= BATCHES_WASTED_MAX;
+        if holder.is_none() && now >= *renews_at && is_trusted {
+            let due_at = oldest.sealed_at.unwrap_or(now).max(*renews_at) + deadline;
+            *holder = Some(Holder { job: oldest.job, due_at, work_before: work, is_charged: false });
+            self.charge_reservation(now);
+        }
+    }
+
+    /// The holder uses the reservation up once it is saved, or has ended. Until then it may yet be withdrawn, or be passed.
+    fn charge_reservation(&mut self, now: Duration) {
+        let Reservation { renews_at, holder, .. } = &mut self.reservation;
+        let Some(holder) = holder.as_mut().filter(|holder| !holder.is_charged) else { return };
+        let batch = self.batches.iter().find(|it| it.job == holder.job && (it.saved.is_some() || it.has_ended()));
+        if let Some(sealed_at) = batch.and_then(|batch| batch.sealed_at) {
+            holder.is_charged = true;
             // A token bucket: one due time in each cadence, but one may come half a cadence early. Otherwise a late seal, a
             // slow save or a change of leader would put off the due times of all the punctual batches that follow.
+            let cadence = self.settings.cadence;
             *renews_at = (*renews_at + cadence).max(sealed_at + cadence / 2).max(now);
         }
     }
