@@ -161,7 +161,11 @@ impl Forecast {
 
     pub fn end_after_taking(&self, slice: SliceId, tasks: TaskSet, view: &View) -> f32 {
         let wanted = self.run(slice).map_or(TaskSet::NONE, |run| run.wanted);
-        self.free_in() + self.added_cost(slice, wanted & view.due, tasks & view.due, view) * self.seconds_per_cost
+        // A slice's input and key are read by one core, while the others wait.
+        let waiting_cores = if self.done(slice).is_empty() { self.cores - 1 } else { 0 };
+        let waiting = view.tuning.recruiting_tasks * waiting_cores as f32;
+        let cost = self.added_cost(slice, wanted & view.due, tasks & view.due, view);
+        self.free_in() + (waiting + cost) * self.seconds_per_cost
     }
 
     /// What it would be spared by handing these tasks over, in this round and in later ones.

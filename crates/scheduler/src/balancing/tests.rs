@@ -97,6 +97,13 @@ fn a_slice_that_nobody_has_begun_goes_whole_to_an_idle_worker() {
 }
 
 #[test]
+fn many_cores_do_not_start_a_slice_sooner_than_one() {
+    let of_eight = |forecast| Forecast { cores: 8, seconds_per_cost: 1.0 / 8.0, ..forecast };
+    let late = |busy_for| of_eight(Forecast { busy_for, ..midway(0, &[WITNESS, 1, 2], &[3]) });
+    assert_eq!([0.3, 0.6].map(|busy_for| plan(vec![late(busy_for), of_eight(worker(&[]))]).len()), [0, 1]);
+}
+
+#[test]
 fn a_plan_caps_its_moves_of_choice_and_helps_the_latest_workers_first() {
     // Each has two slices, and the second half are the later ones.
     let cap = MOVES_MAX as u32;
