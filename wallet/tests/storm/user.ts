@@ -33,6 +33,9 @@ export class User {
   isKilledAtRandom = false;
   kills = 0;
   private operations = 0;
+  private wasKilled = false;
+  /** The amounts of deposits whose last run was killed, perhaps between its result and its note of that. */
+  private readonly unclosed = new Set<bigint>();
 
   constructor(
     readonly name: string,
@@ -101,13 +104,14 @@ export class User {
   }
 
   private async deposit(least: bigint, wait: boolean): Promise<void> {
-    // A run may be killed between its last line and its note of that, and the same amount would then be its repeat.
+    // The wallet would rightly take such an amount for a repeat.
     let gwei = least;
-    while (this.paidIn.includes(gwei)) gwei++;
+    while (this.unclosed.has(gwei)) gwei++;
     const before = await this.referee.requestCount();
     const isMade = new RegExp(`^Deposited|${EARLIER_RUN.source}`, "m");
     const output = await this.insist(`deposit ${ether(gwei)}${wait ? " --wait" : ""}`, isMade);
     this.paidIn.push(gwei);
+    if (this.wasKilled) this.unclosed.add(gwei);
     if (wait && /^Deposited/m.test(output)) await this.referee.checkServed(this, before, "deposit", gwei);
   }
 
@@ -141,7 +145,8 @@ export class User {
       const output = stderr + stdout;
       const account = `${this.name}'s \`${command}\` ended with ${code}:\n${output}`;
       this.referee.note(account);
-      if (code === null) this.kills++;
+      this.wasKilled = code === null;
+      if (this.wasKilled) this.kills++;
       const failed = /(0x\w{64}) did not take effect/.exec(output)?.[1];
       if (failed) this.referee.failed.push(failed as `0x${string}`);
       const [, index = this.index, block] =
