@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bucket import Bucket, error
-from rig import NO_WORKERS, PATIENCE, Cluster, case, circom, fixed, need, run, until, wait_for
+from rig import NO_WORKERS, PATIENCE, Cluster, attempt, case, circom, fixed, need, needs_root, run, until, wait_for
 
 WIDE_CIRCUIT = """
 template Wide(n) {
@@ -182,3 +182,38 @@ def a_repeat_with_a_new_key_gets_its_id_from_a_standby_that_is_cut_off(control):
             need((answer := cluster.insist(*upload, k=k, key="first")).code == 202, f"the batch gets {answer}")
         answer = cluster.call(*upload, k=1, key="first" if control else "second", seconds=60)
     return answer.code == 202, f"the same bytes under the same id get {answer}"
+
+
+@case
+@needs_root
+def the_fill_ratio_shows_a_members_disk(control: bool) -> tuple[bool, str]:
+    """The disk is three quarters full. In the control it is the coordinator's."""
+    name = "c0" if control else "m0"
+    run(f"mkdir disk && mount -t tmpfs -o size=1G none disk && fallocate -l 768M disk/filler && mkdir disk/{name}")
+    Path(name).symlink_to(f"disk/{name}")
+    cluster = Cluster(members=3).start(NO_WORKERS, workers=0)
+
+    def ratio() -> float:
+        lines = cluster.get("/metrics")["detail"].splitlines()
+        return max((float(line.split()[-1]) for line in lines if line.startswith("tutti_ledger_fill_ratio")), default=0)
+
+    return bool(until(lambda: ratio() > 0.7, PATIENCE if control else 5)), f"the ratio is {ratio():.2f}"
+
+
+@case
+@needs_root
+def the_status_names_a_workers_full_disk(control: bool) -> tuple[bool, str]:
+    """The worker cannot save its keys. In the control its disk has room, and it must come to hold them."""
+    run("mkdir w0 && mount -t tmpfs -o size=64M none w0")
+    if not control:
+        attempt("cat /dev/zero > w0/filler")
+    cluster = Cluster().start(NO_WORKERS, workers=0)
+    worker = cluster.start_worker("w0")
+    wait_for("the worker's try", lambda: control or "No space left" in worker.said())
+
+    def is_true() -> bool:
+        status = cluster.status()
+        has_keys = status["workers"]["alive"] and not status["keys_missing"]
+        return has_keys if control else any("full" in it or "No space" in it for it in status["problems"])
+
+    return bool(until(is_true, PATIENCE if control else 5)), f"the problems are {cluster.status()['problems']}"
