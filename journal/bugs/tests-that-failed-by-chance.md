@@ -124,3 +124,13 @@ A second reader found that the test, before and after, compared the other thread
 
 A test of `--mark-file` let its coordinator listen on the default address, while the test of failing file calls used the same port on a loopback address of its own. The first failed when CI ran both at once.
 It now takes any free port, and the second uses ports that are no program's defaults.
+
+## Two races that were found by reading
+
+Neither had failed yet.
+
+- **Two tests of a batch that eats all memory gave its check one second of processor time.** Their limit on memory had gone up from 100 MiB to 512.
+  Filling that takes 0.25 s here, and a slow machine has taken over a second for less. The batch would then fail for its time, and not for its memory.
+  They now have time to spare, as the same test of a split has, and still demand the failure for memory.
+- **`Cluster::hold`, and the test of a drain that meets its leader's death, sent `SIGSTOP` and went on.** A worker's other threads run until one of them has taken that signal, so the worker could still answer.
+  Both now wait with `tutti_testing::pause`.

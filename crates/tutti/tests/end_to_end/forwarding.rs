@@ -141,7 +141,7 @@ async fn a_change_whose_answer_was_lost_with_its_leader_is_not_said_to_have_chan
         let leader = cluster.leader().await;
         let standby = cluster.names("coordinator").into_iter().find(|name| *name != leader).unwrap();
         let Some(ticket) = due(&leader).await else { return false };
-        signal(cluster.pid("worker-0"), Signal::STOP);
+        tutti_testing::pause(cluster.pid("worker-0"));
         let mut answer = std::pin::pin!(drain(&standby, &ticket));
         let series = ticket.split('-').next().unwrap();
         let is_used = async || due(&leader).await.is_some_and(|now| now != ticket && now.starts_with(series));

@@ -11,6 +11,11 @@ use crate::support::*;
 const FLAGS: &str = "--circuit random --slices 4 --rows-log2 8 --workers 8 \
                      --coordinator-flag=--check-time=1 --coordinator-flag=--check-memory=512";
 
+/// A slow machine can take over a second to fill the memory, and the batch would then fail for its time.
+fn with_time_to_spare() -> String {
+    FLAGS.replace("--check-time=1", "--check-time=1000")
+}
+
 /// The workers' child processes that have not ended.
 fn executors(cluster: &Cluster) -> Vec<Stat> {
     let workers: Vec<_> = cluster.names("worker").iter().map(|name| cluster.pid(name) as i32).collect();
@@ -30,7 +35,8 @@ async fn every_worker_is_back(cluster: &Cluster) {
 }
 
 async fn fails_and_the_next_is_proven(poison: Poison, words: &str) {
-    let cluster = Cluster::start_poisoned(FLAGS).await;
+    let flags = if matches!(poison, Poison::EatMemory) { with_time_to_spare() } else { FLAGS.into() };
+    let cluster = Cluster::start_poisoned(&flags).await;
     cluster.prove(1).await;
     let id = cluster.submit_poisoned(2, poison, 2).await;
     let reason = cluster.failure(id).await;
@@ -59,7 +65,7 @@ async fn a_batch_that_eats_all_memory_fails() {
 /// The test does what the kernel would do on workers that have 1000 MiB to spare.
 #[tokio::test]
 async fn a_batch_that_eats_all_memory_fails_though_its_executors_are_killed_below_their_limit() {
-    let cluster = Cluster::start_poisoned(FLAGS).await;
+    let cluster = Cluster::start_poisoned(&with_time_to_spare()).await;
     let id = cluster.submit_poisoned(1, Poison::EatMemory, 2).await;
     let workers = Vec::from_iter(cluster.names("worker").iter().map(|name| cluster.pid(name) as i32));
     eventually("the batch has its outcome", async || {
@@ -226,7 +232,7 @@ async fn a_batch_that_aborts_fails_once_a_second_worker_has_come_and_fetched_its
 #[tokio::test]
 async fn a_new_leader_fails_the_poison_that_the_last_one_left() {
     // The first leader's check never ends, so the batch is sure to outlive it.
-    let mut cluster = Cluster::start_poisoned(&FLAGS.replace("--check-time=1", "--check-time=1000")).await;
+    let mut cluster = Cluster::start_poisoned(&with_time_to_spare()).await;
     let id = cluster.submit_poisoned(1, Poison::Loop, 2).await;
     let next = cluster.submit(2).await;
     eventually("a check is ordered", async || cluster.log("coordinator-0").contains("checking a suspect")).await;

@@ -618,7 +618,7 @@ impl Cluster {
     pub fn pause_workers(&self) {
         let admits = self.argv("coordinator-0").iter().any(|arg| ALWAYS_ADMIT.ends_with(arg));
         assert!(admits, "start this cluster with ALWAYS_ADMIT");
-        self.signal_workers(Signal::STOP);
+        self.names("worker").iter().for_each(|worker| tutti_testing::pause(self.pid(worker)));
     }
 
     /// The frozen verifier, on a receipt in the cluster's folder.
