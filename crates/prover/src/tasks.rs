@@ -66,7 +66,8 @@ pub enum Task {
     H3,
     /// Commits to `H_4`.
     H4,
-    /// Takes the wires to three cosets before any challenge is known, if memory is ample.
+    /// Takes the wires, and the fixed polynomials that no cache has, to their cosets before any challenge is known, if
+    /// memory is ample.
     WireCosets,
     /// Does the same for the running product, while round 2 has yet to end.
     ProductCosets,

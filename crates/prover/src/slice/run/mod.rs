@@ -98,6 +98,10 @@ impl<C: Curve> SliceRun<C> {
                 Bytes::new()
             }
             Task::WireCosets => {
+                // A slice that is not at home has yet to cache its own `S`, which `QuotientLow` would do after the seal.
+                if of.loaded.has_ample_memory() {
+                    of.loaded.fill_caches();
+                }
                 (0..3).for_each(|wire| self.quotient.extend(of, Polynomial::Wire(wire), None));
                 Bytes::new()
             }

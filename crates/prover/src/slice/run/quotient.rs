@@ -227,13 +227,26 @@ mod tests {
     use tutti_circuit::random::{Params, Random};
 
     use super::*;
-    use crate::{Bn254, Budget, Prover};
+    use crate::{Bn254, Budget, Prover, SliceRun, Task};
+
+    fn cold_run() -> SliceRun<Bn254> {
+        let circuit = Arc::new(Random::new(Params { rows_log2: 6, slices: 1, plain: false }).unwrap());
+        let input = circuit.split(&circuit.generate(0)).unwrap().inputs.remove(0);
+        Prover::new(circuit, &Budget::new(1 << 30, 1)).start(0, &input).unwrap()
+    }
+
+    #[test]
+    fn a_cold_slice_caches_its_fixed_polynomials_before_any_challenge() {
+        let mut run = cold_run();
+        run.run(Task::WireCosets, None, &[]).unwrap();
+        let mut source = TaskCosets::new(&run.slice, &run.lease.slice, None, None);
+        source.look_up(low_reads(false), LOW_COSETS);
+        assert!(FixedPolynomial::all(false).all(|polynomial| source.is_cached(polynomial)));
+    }
 
     #[test]
     fn a_task_reads_what_another_has_cached_since_it_began() {
-        let circuit = Arc::new(Random::new(Params { rows_log2: 6, slices: 1, plain: false }).unwrap());
-        let input = circuit.split(&circuit.generate(0)).unwrap().inputs.remove(0);
-        let run = Prover::<Bn254>::new(circuit, &Budget::new(1 << 30, 1)).start(0, &input).unwrap();
+        let run = cold_run();
         let (loaded, coset) = (&run.lease.slice, Coset::first(1)[0]);
         let mut source = TaskCosets::new(&run.slice, loaded, None, None);
         source.look_up(low_reads(false), LOW_COSETS);
