@@ -39,7 +39,7 @@ pub(super) fn pair_of_products<F: Modulus<N>, const N: usize>(
             if rung + 1 < N / 2 {
                 descend::<F, N>(&mut w, j, limb, &mut division);
             }
-            if (j + 1) % (N / 2) == 0 {
+            if (j + 1).is_multiple_of(N / 2) {
                 aside.piece(2 * rung + j / (N / 2));
             }
         });
