@@ -1,11 +1,11 @@
-//! What a node's start and a batch's seal cost with the largest `rollup`: 49,152 payments in 12 sizes, on one thread.
+//! What a node's start and a batch's seal cost with the largest `rollup`: 49,152 payments in 12 sizes. The times are one thread's processor time.
 //!
 //! `cargo run --release -p tutti-payments --example measure_start`
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
+use cpu_time::ThreadTime;
 use tutti_circuit::{Circuit, digest};
 use tutti_payments::{CHAIN_ID_DEFAULT, Cut, Packing, Params, Role, Rollup, RollupRules, State};
 
@@ -47,7 +47,7 @@ fn main() {
 }
 
 fn time<T>(what: &str, work: impl FnOnce() -> T) -> T {
-    let began = Instant::now();
+    let began = ThreadTime::now();
     let result = work();
     println!("{:7.1} ms  {what}", began.elapsed().as_secs_f64() * 1e3);
     result

@@ -5,11 +5,12 @@
 
 use tutti_circuit::{NoWitness, Shape, SliceId, Steps, Variable, Witness};
 
-use crate::PaymentField;
 use crate::batch::{Collected, CollectorInput, HeadInput, TreeInput};
 use crate::clock::Access;
+use crate::cut::memory::{Products, Tuples};
 use crate::gadgets::{BranchInputs, Gates, Head, branch_step, collector_step, head_step, slot_state, timing};
 use crate::slices::Map;
+use crate::{PaymentField, lanes};
 
 pub(crate) struct LateSlices<F> {
     pub head: (Steps<F>, Head),
@@ -92,16 +93,25 @@ impl<F: PaymentField> LateSlices<F> {
         let (steps, inputs) = &self.tree;
         let input = TreeInput::<F>::read(map.cut, steps.step().state_in.len(), map.branches(slice).len(), input)?;
         let mut witness = steps.blank(&[]);
-        for (values, nodes) in steps.values_mut(&mut witness).zip(input.branches) {
-            for (number, change) in nodes {
+        // What enters each step is worked out here, so that the steps can be solved side by side.
+        let [r, s, reads, writes] = *input.entering.first_chunk().expect("a branch carries the products");
+        let (mut products, mut branches) = (Products { r, s, reads, writes }, input.branches.into_iter());
+        let first_entries = (map.branches(slice).start..).map(|branch| branch * inputs.entries.len());
+        for (values, first_entry) in steps.values_mut(&mut witness).zip(first_entries) {
+            set(values, &steps.step().state_in, products.carried().into_iter().chain([F::from(first_entry as u64)]));
+            let mut tuples = Tuples::default();
+            for (number, change) in branches.next().unwrap_or_default() {
                 values[inputs.nodes[number] as usize] = change.old;
-                if let Some(entry) = number.checked_sub(inputs.entries.len()).map(|index| &inputs.entries[index]) {
-                    entry.time.assign(values, change.time.into());
-                    values[entry.change as usize] = change.new - change.old;
+                let Some(index) = number.checked_sub(inputs.entries.len()) else { continue };
+                inputs.entries[index].time.assign(values, change.time.into());
+                values[inputs.entries[index].change as usize] = change.new - change.old;
+                if change.time > 0 {
+                    tuples.push_change((first_entry + index) as u32, change);
                 }
             }
+            products.multiply(&tuples);
         }
-        steps.run(&mut witness, &input.entering)?;
+        lanes::solve(steps, &mut witness)?;
         Ok(witness)
     }
 }
