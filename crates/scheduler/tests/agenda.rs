@@ -191,6 +191,22 @@ fn precomputing_comes_last_and_only_while_idle() {
 }
 
 #[test]
+fn preparing_gives_way_to_a_sealed_batch_and_begins_again_after_it() {
+    let (mut agenda, set, srs) = (common::agenda(0, [1]), common::set(), common::SRS);
+    obey(&mut agenda, [Order::Keys { srs, fetch: Vec::new(), urgent: 0, home_slices: vec![1] }]);
+    let prepare = Some(KeyAction::Prepare(vec![(set, vec![1])]));
+    assert_eq!(agenda.next_key_action(), prepare);
+    obey(&mut agenda, [Order::Batches(vec![JobId(1)]), assign(1, 1)]);
+    assert!(!agenda.puts_off_preparing(), "early work comes all the time");
+    let Order::Assign(early) = assign(1, 1) else { unreachable!() };
+    obey(&mut agenda, [Order::Assign(Assignment { challenges: vec![Bytes::new()], ..early })]);
+    assert!(agenda.puts_off_preparing());
+    agenda.on_prepared(Vec::new());
+    obey(&mut agenda, [Order::Batches(Vec::new())]);
+    assert_eq!(agenda.next_key_action(), prepare);
+}
+
+#[test]
 fn the_first_set_of_each_srs_is_prepared_for() {
     let (mut agenda, other_srs) = (common::agenda(0, [1]), SrsId(77));
     let mut sets = vec![agenda.key_sets().unwrap()[0].clone(); 3];

@@ -41,7 +41,8 @@ fn prepare(worker: &Worker, homes: Vec<(KeySetId, Vec<SliceId>)>, warm_before: &
     }
     let keys = warm.iter().flat_map(|(set, slices)| slices.iter().map(|&slice| KeyId { srs: set.named.srs, slice }));
     worker.loaded.pin(&keys.collect());
-    let loaded = Vec::from_iter(warm.iter().map(|(set, slices)| warm_up(worker, set, slices)));
+    let in_spare_time = warm.iter().take_while(|_| !worker.shared.update(|agenda, _| agenda.puts_off_preparing()));
+    let loaded = Vec::from_iter(in_spare_time.map(|(set, slices)| warm_up(worker, set, slices)));
     // The first set's copies take all the room that is left, so they are made last.
     worker.shared.update(|agenda, _| agenda.on_prepared(loaded.into_iter().rev().flatten().collect()));
     tutti_kernels::release_free_heap();

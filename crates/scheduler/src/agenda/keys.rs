@@ -125,6 +125,14 @@ impl<S> Agenda<S> {
         }
     }
 
+    /// Whether the key thread must give up the rest of a [`KeyAction::Prepare`], since a sealed batch has come to want the
+    /// cores. If so, it gets that action again in its next spare time.
+    pub fn puts_off_preparing(&mut self) -> bool {
+        let is_pressed = self.runs.iter().any(|run| run.is_wanted() && !run.is_early());
+        self.prepared.take_if(|_| is_pressed);
+        is_pressed
+    }
+
     /// The slice of the last [`KeyAction::Precompute`] needs no more of it.
     pub fn on_precomputed(&mut self) {
         if let Some(prepared) = &mut self.prepared {
