@@ -5,14 +5,19 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tutti_protocol::{JobId, Order, Report, SliceId};
-use tutti_scheduler::{Action, Agenda, Event, LinkId, Machine, Scheduler};
+use tutti_protocol::{JobId, KeySetId, Order, Report, SliceId};
+use tutti_records::{Change, KeySetRecord, KeySets, QueueRecord, QueueSettings, Tips};
+use tutti_scheduler::{Action, Agenda, Event, LinkId, Machine, Scheduler, Workload};
 
 use crate::common;
 
 const WORKERS: u32 = 24;
 const SLICES: u32 = 96;
 const STEP: Duration = Duration::from_millis(20);
+/// The manifest of a second queue's keys, which open at once.
+const SMALL: [u8; 32] = [2; 32];
+/// The first queue's take so many steps: longer than the whole fleet takes to connect, and a new leader to wait for more.
+const OPENING_STEPS: usize = 45;
 
 /// No task ends and no key comes, unless the test says so.
 struct Cluster {
@@ -36,6 +41,20 @@ impl Cluster {
             given: BTreeMap::new(),
             events: VecDeque::new(),
         };
+        let sets =
+            KeySets::only(KeySetRecord { manifest: SMALL, srs: common::SRS.0, slices: 1, ..KeySetRecord::default() });
+        let record =
+            QueueRecord { name: "small".into(), rank: 1, settings: QueueSettings::default(), sets, is_removed: false };
+        cluster.events.extend([
+            Event::Ledger(Change::Queue {
+                record,
+                last_accepted: 0,
+                last_published: 0,
+                tips: Tips::new(),
+                deadlines_missed: 0,
+            }),
+            Event::KeysOpened { set: KeySetId::of(&SMALL), workload: Workload::even(common::table(), 1) },
+        ]);
         (0..WORKERS).for_each(|worker| cluster.start(worker));
         for _ in 0..SLICES {
             for worker in 0..WORKERS {
@@ -57,9 +76,9 @@ impl Cluster {
         self.on_worker(worker, Agenda::send_inventory);
     }
 
-    fn open_keys(&mut self, worker: u32) {
+    fn open_keys(&mut self, worker: u32, set: KeySetId) {
         let table = Arc::new(common::table());
-        self.on_worker(worker, |agenda, reports| agenda.on_opened(common::set(), table, SLICES as usize, reports));
+        self.on_worker(worker, |agenda, reports| agenda.on_opened(set, table, SLICES as usize, reports));
     }
 
     /// The leader notices one loss after another.
@@ -72,12 +91,19 @@ impl Cluster {
         self.run(Duration::from_secs(1));
     }
 
-    /// Each has opened its keys five steps after its start.
+    /// One starts in each step.
     fn bring_back(&mut self, workers: &[u32]) {
-        for step in 0..workers.len() + 5 {
-            workers.get(step).into_iter().for_each(|&worker| self.start(worker));
-            step.checked_sub(5).into_iter().for_each(|earlier| self.open_keys(workers[earlier]));
+        for step in 0..workers.len() + OPENING_STEPS {
+            if let Some(&worker) = workers.get(step) {
+                self.start(worker);
+            }
             self.run(STEP);
+            if let Some(&worker) = workers.get(step) {
+                self.open_keys(worker, KeySetId::of(&SMALL));
+            }
+            if let Some(earlier) = step.checked_sub(OPENING_STEPS) {
+                self.open_keys(workers[earlier], common::set());
+            }
         }
         self.run(Duration::from_millis(500));
     }
@@ -89,7 +115,9 @@ impl Cluster {
 
     fn on_worker(&mut self, worker: u32, act: impl FnOnce(&mut Agenda<()>, &mut Vec<Report>)) {
         let mut reports = Vec::new();
-        self.agendas.get_mut(&worker).map(|agenda| act(agenda, &mut reports));
+        if let Some(agenda) = self.agendas.get_mut(&worker) {
+            act(agenda, &mut reports);
+        }
         self.events.extend(reports.into_iter().map(|report| common::report(LinkId(worker.into()), report)));
     }
 
@@ -123,6 +151,19 @@ fn the_first_workers_to_return_get_only_their_share_and_fetch_no_keys() {
     assert_eq!(given.iter().sum::<usize>(), SLICES as usize, "each slice is given out once: {given:?}");
     assert!(given.iter().all(|&slices| slices <= (SLICES / WORKERS + 1) as usize), "{given:?}");
     assert_eq!(cluster.fetchers(), 0);
+}
+
+#[test]
+fn keys_that_never_open_hold_up_another_queue_only_for_a_second() {
+    let mut cluster = Cluster::new();
+    cluster.lose(0..WORKERS);
+    let saved = Change::Saved { queue: "small".into(), id: 1, batch: common::record(JobId(2)) };
+    cluster.events.extend([Event::Ledger(saved), common::all_inputs(JobId(2), vec![Bytes::new()])]);
+    (0..WORKERS).for_each(|worker| cluster.start(worker));
+    cluster.run(STEP);
+    (0..WORKERS).for_each(|worker| cluster.open_keys(worker, KeySetId::of(&SMALL)));
+    cluster.run(Duration::from_secs(1) + 3 * STEP);
+    assert_eq!(cluster.given.values().map(BTreeSet::len).sum::<usize>(), 1);
 }
 
 #[test]
