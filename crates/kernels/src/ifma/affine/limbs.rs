@@ -1,4 +1,4 @@
-//! A coordinate's limbs: cut from its stored words, and brought back into range.
+//! A coordinate's limbs: cut from its stored words, rippled, and brought back into range.
 
 use super::ordered::read;
 use crate::ifma::field::Lanes;
@@ -17,6 +17,20 @@ pub(super) fn limb<const W: usize>(words: &[Vector; W], i: usize) -> Vector {
         (true, Some(&high)) => low.shift_right_from(high, bit) & mask,
         (true, None) => low.shift_right(bit),
         (false, _) => low.shift_right(bit) & mask,
+    }
+}
+
+/// [`Lanes::ripple`], a limb at a time.
+pub(super) struct Ripple(Vector);
+
+impl Ripple {
+    pub(super) const NEW: Self = Ripple(Vector::ZERO);
+
+    /// Limb `i`, with the carry from the one below.
+    #[inline(always)]
+    pub(super) fn next(&mut self, i: usize, limb: Vector) -> Vector {
+        self.0 = if i == 0 { limb } else { limb + self.0.shift_right_signed(LIMB_BITS) };
+        self.0
     }
 }
 

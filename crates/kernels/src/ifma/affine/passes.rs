@@ -4,10 +4,10 @@
 use std::arch::x86_64::{_MM_HINT_T0, _MM_HINT_T1};
 use std::hint::black_box;
 
-use super::limbs::Words;
+use super::limbs::{Ripple, Words};
 use super::pieces::Pieces;
 use super::points::{Fetching, Loading, Offsets, Point, Storing};
-use super::slot::{Filling, FindingX, FindingY, Ripple, Slot, Squaring};
+use super::slot::{Filling, FindingX, FindingY, Slot, Squaring};
 use crate::buffer::{align_stack, prefetch};
 use crate::ifma::field::Lanes;
 use crate::ifma::modulus::{Modulus, times};

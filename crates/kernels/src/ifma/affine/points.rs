@@ -2,10 +2,10 @@
 
 use std::arch::x86_64::_mm_prefetch;
 
-use super::limbs::Words;
+use super::limbs::{Ripple, Words};
 use super::ordered::{pin, read};
 use super::pieces::Pieces;
-use super::slot::{Ripple, Slot};
+use super::slot::Slot;
 use crate::ifma::field::Lanes;
 use crate::ifma::modulus::{LIMB_BITS, Modulus};
 use crate::ifma::transpose::{load_quads, store_quads};

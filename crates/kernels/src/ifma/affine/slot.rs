@@ -6,11 +6,11 @@
 use bytemuck::{Pod, Zeroable};
 
 use super::ladder::pair_of_products;
-use super::limbs::{Words, lift, lift_choice, lift_limb, limb};
+use super::limbs::{Ripple, Words, lift, lift_choice, lift_limb, limb};
 use super::ordered::{constant, pin, read, write};
 use super::pieces::Pieces;
 use crate::ifma::field::{Columns, Lanes};
-use crate::ifma::modulus::{LIMB_BITS, LIMB_MASK, Modulus, times};
+use crate::ifma::modulus::{LIMB_MASK, Modulus, times};
 use crate::ifma::vector::{Vector, each};
 
 /// The steps come in the order of this file, and the fields change their meaning on the way.
@@ -185,18 +185,4 @@ impl<F: Modulus<N>, const N: usize> Pieces for FindingY<'_, F, N> {
 fn clear<F: Modulus<N>, const N: usize>(columns: &mut Columns<F, N>, at: usize) {
     columns.clear(at);
     each!(j in 0..N => pin(columns.column_mut(at + 1 + j)));
-}
-
-/// [`Lanes::ripple`], a limb at a time.
-pub(super) struct Ripple(Vector);
-
-impl Ripple {
-    pub(super) const NEW: Self = Ripple(Vector::ZERO);
-
-    /// Limb `i`, with the carry from the one below.
-    #[inline(always)]
-    pub(super) fn next(&mut self, i: usize, limb: Vector) -> Vector {
-        self.0 = if i == 0 { limb } else { limb + self.0.shift_right_signed(LIMB_BITS) };
-        self.0
-    }
 }

@@ -3,9 +3,9 @@
 //! Each product then takes two reduction steps of its own, but only half as many rungs are rippled. At eight limbs that
 //! is 14 more IFMA for a pair, and 57 fewer other operations.
 
+use super::limbs::Ripple;
 use super::ordered::{constant, pin, read};
 use super::pieces::Pieces;
-use super::slot::Ripple;
 use crate::ifma::field::Lanes;
 use crate::ifma::modulus::{LIMB_BITS, LIMB_MASK, Modulus};
 use crate::ifma::vector::{Vector, each};
