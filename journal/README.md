@@ -102,9 +102,10 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | The ledger | Because | The price |
 |---|---|---|
 | [After a restore only proofs, revocations and idempotency keys return](one-log/records.md) | joining settings and chains was where the bugs came from | the next batch after a lost id must ask to rewind |
-| [Every copy is a store with five calls](one-log/stores.md) | a folder, a bucket, a mirror and the members then pass one suite | a write may land twice, or late |
+| [Every copy is a store with a few calls](one-log/stores.md) | a folder, a bucket, a mirror and the members then pass one suite | a write may land twice, or late |
 | [An earlier ledger is imported, and is changed only to shut the earlier program out](one-log/import.md) | the import can then be killed and run again | one stop, and no way back after the first new id |
 | [The evidence of a loss is kept in every copy, and each reader judges it anew](evidence.md) | a halt that lived in one process ended with that process | a restore needs every mirror, or `--lost` |
+| [Packs are found by their numbers, and a copy notes how many it has](ledger-age.md) | a listing, a walk and the cache each grew with the ledger | a pack that vanishes from an old ledger is missed for days |
 | [An append looks at the archive again after the mirrors have answered](one-log/pauses.md) | a paused leader could confirm an entry that the copies had replaced | two more round trips for each save |
 | [A coordinator serves published outcomes from its mirror, and checks freshness for all else](one-log/coordinator.md) | an outcome never changes, so an outage of the archive need not hide it | any other read costs two round trips to the archive |
 | [A chained `POST` is saved only where it fits](overtaking-posts.md) | every guard that guessed from times made a valid batch fail | a batch that fits nowhere is refused, and gets no id |

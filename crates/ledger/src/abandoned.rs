@@ -16,7 +16,8 @@ use crate::copying::{Bounded, Check};
 use crate::entry::{Entry, Mark, Slot, Taken};
 use crate::error::Result;
 use crate::evidence::Evidence;
-use crate::layout::{self, BACKUP_END, PACKS, Part, Position, SET_ASIDE};
+use crate::holdings::{Holdings, Search};
+use crate::layout::{self, BACKUP_END, Part, Position, SET_ASIDE};
 use crate::object::{self, Stored, decode};
 use crate::pack;
 use crate::quorum::MirrorSet;
@@ -30,8 +31,7 @@ pub struct Pool {
     pub entries: BTreeMap<Mark, Arc<Entry>>,
     /// The mirrors that have each entry in its slot.
     pub holders: BTreeMap<Mark, MirrorSet>,
-    /// The first slot of each pack, with the copies that have its entries.
-    pub packs: BTreeMap<Position, Vec<Arc<dyn Store>>>,
+    pub packs: Holdings,
     /// The packs that were set aside, by their names.
     aside: BTreeMap<String, Vec<Arc<dyn Store>>>,
     /// Entries that are known to be confirmed in other ways than by a child.
@@ -47,8 +47,10 @@ impl Pool {
         store: &Arc<dyn Store>,
         mirror: Option<u8>,
         is_wanted: impl Fn(Position) -> bool,
+        search: Search<'_>,
     ) -> Result<Vec<Mark>, Fault> {
-        let positions = Vec::from_iter(layout::loose(&**store).await?.into_iter().filter(|&it| is_wanted(it)));
+        let loose = layout::loose(&**store).await?;
+        let positions = Vec::from_iter(loose.iter().copied().filter(|&it| is_wanted(it)));
         let reads = stream::iter(positions.clone()).map(|position| Slot::get(&**store, position));
         let mut slots = Vec::new();
         for (taken, position) in reads.buffered(SLOTS_AT_ONCE).try_collect::<Vec<_>>().await?.into_iter().zip(positions)
@@ -69,14 +71,9 @@ impl Pool {
             }
         }
         self.entries.extend(slots.into_iter().flat_map(Slot::entries).map(|entry| (entry.mark, entry)));
-        for (first, part) in store.list(PACKS).await?.iter().filter_map(|name| Position::of_part(name)) {
-            if part == Part::Entries {
-                self.packs.entry(first).or_default().push(store.clone());
-            }
-            // An era's first pack is all that shows the loose end of the era before to be confirmed.
-            if part == Part::Index && first.slot == 0 {
-                self.vouched.extend(pack::Index::get(&**store, first).await?.and_then(|index| index.parent));
-            }
+        // An era's first pack is all that shows the loose end of the era before to be confirmed.
+        for era in self.packs.add(store, &loose, search).await? {
+            self.vouched.extend(pack::Index::get(&**store, Position::start_of(era)).await?.and_then(|it| it.parent));
         }
         self.vouched.extend(match object::get(&**store, BACKUP_END).await? {
             Stored::Absent => None,
@@ -98,7 +95,7 @@ impl Pool {
 
     /// The entries of the pack that begins here, from any copy in which they are sound. All were confirmed.
     pub async fn pack(&self, first: Position) -> Result<Vec<Arc<Entry>>, Fault> {
-        read_pack(&first.part(Part::Entries), self.packs.get(&first).map_or(&[], |stores| stores)).await
+        read_pack(&first.part(Part::Entries), &self.packs.holders(first)).await
     }
 
     /// All that is not known to be on the chain, in the eras before `era`. Only [`Check::Contents`] finds the packs that lie
@@ -107,9 +104,9 @@ impl Pool {
         let (mut packs, mut above) = (Vec::from_iter(self.aside.clone()), None);
         // A copy's older packs are the ancestors of its newer ones.
         let mut on_chain = Vec::<Arc<dyn Store>>::new();
-        for (&first, stores) in self.packs.range(..Position::start_of(era)).rev() {
+        for first in self.packs.newest_first(Position::start_of(era)) {
             let (last, mut by_end) = (first.plus(sources.pack_entries - 1), BTreeMap::<_, Vec<_>>::new());
-            for store in stores {
+            for store in &self.packs.holders(first) {
                 if chain.passes(last) && (check == Check::Names || on_chain.iter().any(|it| Arc::ptr_eq(it, store))) {
                     continue;
                 }

@@ -1,57 +1,40 @@
 //! Finds the packed entry that has an id or an idempotency key. The cache is built from the packs' indexes, and is built again
 //! whenever it is in doubt.
 //!
-//! A row holds many subjects, so that a build writes few rows. A key that seemed absent would get a second id, so
-//! [`Rows`] proves each absence.
-//!
-//! | A row's key | The row |
-//! |---|---|
-//! | A kind, a queue, and an id without its last byte | That last byte of each id, with its entry's position |
-//! | The first two bytes of an idempotency key's hash | More bytes of each hash, with its entry's position |
-//! | A pack's first position | The pack's last entry, which vouches for the pack's index |
+//! A key that seemed absent would get a second id, so [`Rows`] proves each absence.
 
 use std::collections::hash_map::Entry;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use async_trait::async_trait;
 use bytes::Bytes;
-use parking_lot::Mutex;
+use futures::try_join;
 use redb::Builder;
 use redb::backends::InMemoryBackend;
 use rustc_hash::FxHashMap;
-use tutti_records::{Digest, Subject, digest};
+use tutti_records::Subject;
 
+use crate::additions::{Additions, Item, key_of_pack, row_of};
 use crate::chain::Chain;
 use crate::entry::Mark;
 use crate::error::{Error, Result};
 use crate::indexes::Indexes;
 use crate::label::Label;
+use crate::landmarks::PackEnds;
 use crate::layout::Position;
 use crate::object::{decode, encode};
-use crate::pack::{Index, SubjectRef};
+use crate::pack::Index;
 use crate::rows::{Failure, Key, Rows};
 use crate::sources::Sources;
 use crate::waiting::Signal;
 
 const MEMORY_BYTES: usize = 32 << 20;
-/// A transaction takes no more indexes once it has this much to add. Each rewrites nearly every row of idempotency keys.
-const ADDED_BYTES_MAX: usize = 32 << 20;
-
-/// The part of a subject that its row's key leaves out, and an entry that has the subject.
-type Item<'a> = (&'a [u8], Position);
-
-/// What one transaction adds to the rows.
-#[derive(Default)]
-struct Additions {
-    rows: FxHashMap<Key, Vec<u8>>,
-    bytes: usize,
-    queues: QueueHashes,
-}
 
 pub struct Cache {
     /// Without a file, the cache is in memory, and uses no thread.
     file: Option<PathBuf>,
-    rows: Mutex<Option<Arc<Rows>>>,
+    rows: Signal<Option<Arc<Rows>>>,
     filling: tokio::sync::Mutex<()>,
     /// The label of the chain that the cache has been checked against, and how far the cache covers that chain.
     pub covered: Signal<Option<(Label, Position)>>,
@@ -59,7 +42,7 @@ pub struct Cache {
 
 impl Cache {
     pub fn new(file: Option<PathBuf>) -> Cache {
-        Cache { file, rows: Mutex::default(), filling: Default::default(), covered: Signal::default() }
+        Cache { file, rows: Signal::default(), filling: Default::default(), covered: Signal::default() }
     }
 
     pub fn covers(covered: &Option<(Label, Position)>, chain: &Chain) -> bool {
@@ -75,18 +58,16 @@ impl Cache {
         before: Option<Position>,
         sources: &Sources,
     ) -> Result<Vec<Option<Mark>>> {
-        let (mut queues, pack_entries) = (QueueHashes::default(), sources.pack_entries);
-        let keys = Vec::from_iter(subjects.iter().map(|subject| key_of(subject.into(), &encode(subject), &mut queues)));
-        let rows = self.rows.lock().clone().filter(|rows| rows.last.is_some()).ok_or_else(being_built)?;
+        let keys = Vec::from_iter(subjects.iter().map(|subject| row_of(subject.into(), &encode(subject))));
+        let rows = self.rows.get().filter(|rows| rows.last.is_some()).ok_or_else(being_built)?;
+        let pack_entries = sources.pack_entries;
         let places = self.run(move || {
             let mut read = FxHashMap::default();
             let mut row_at = |key: Key| match read.entry(key) {
                 Entry::Occupied(row) => Ok(Bytes::clone(row.get())),
-                Entry::Vacant(place) => Ok(place.insert(rows.get(&key)?).clone()),
+                Entry::Vacant(place) => Ok(place.insert(rows.get(&key)?.into()).clone()),
             };
-            let places = keys
-                .iter()
-                .map(|(key, rest, length)| place_of(&mut row_at, *key, &rest[..*length], before, pack_entries));
+            let places = keys.iter().map(|&(key, byte)| place_of(&mut row_at, key, byte, before, pack_entries));
             places.collect::<Result<Vec<_>, _>>()
         });
         let (mut marks, mut index) = (Vec::new(), None::<Index>);
@@ -121,19 +102,27 @@ impl Cache {
         }
         let last = rows.last;
         let mut indexes = Indexes::new(sources, Some(base), last.map_or(Position::default(), |it| it.position.plus(1)));
-        while !indexes.has_ended() {
-            let mut additions = Additions::default();
-            while additions.bytes < ADDED_BYTES_MAX
-                && let Some((index, last)) = indexes.next().await?
-            {
-                additions.take(&index, last)?;
-            }
-            let covers = indexes.has_ended().then_some(base);
-            rows = self.replace(rows, move |rows| rows.extended(additions.rows, covers)).await?;
+        if !indexes.has_ended() {
+            let mut additions = self.gather(&mut indexes).await?;
+            self.replace(rows, move |rows| rows.extended(|first_byte| additions.part(first_byte), Some(base))).await?;
         }
         // A look-up may have thrown the rows away meanwhile.
-        let current = self.rows.lock();
-        current.as_ref().map(|_| self.covered.set(Some((chain.label(), base.position)))).ok_or_else(being_built)
+        let cover = |_: &Arc<Rows>| self.covered.set(Some((chain.label(), base.position)));
+        self.rows.read(|rows| rows.as_ref().map(cover)).ok_or_else(being_built)
+    }
+
+    /// Takes in each batch of indexes on another thread, while it reads the next.
+    async fn gather(&self, indexes: &mut Indexes<'_>) -> Result<Additions> {
+        let mut additions = Additions::new(self.file.as_deref().and_then(Path::parent).map(PathBuf::from));
+        let mut read = indexes.all_at_hand().await?;
+        while !read.is_empty() {
+            let taking = self.run(move || {
+                read.iter().try_for_each(|(index, last)| additions.take(index, *last))?;
+                Ok(additions)
+            });
+            (additions, read) = try_join!(taking, async { Ok(indexes.all_at_hand().await?) })?;
+        }
+        Ok(additions)
     }
 
     /// Waits for the end of any attempt to fill the cache.
@@ -143,7 +132,7 @@ impl Cache {
 
     /// Opens the database, or makes a new one.
     async fn open(&self) -> Result<Arc<Rows>> {
-        if let Some(rows) = self.rows.lock().clone() {
+        if let Some(rows) = self.rows.get() {
             return Ok(rows);
         }
         let file = self.file.clone();
@@ -156,7 +145,7 @@ impl Cache {
             }))
         });
         let rows = Arc::new(opened.await?);
-        Ok(self.rows.lock().insert(rows).clone())
+        Ok(self.rows.change(|current| current.insert(rows).clone()))
     }
 
     /// Writes the next version of the rows. Look-ups read the last one meanwhile.
@@ -166,7 +155,7 @@ impl Cache {
         write: impl FnOnce(&Rows) -> Result<Rows, Failure> + Send + 'static,
     ) -> Result<Arc<Rows>> {
         let next = Arc::new(self.run(move || write(&rows)).await?);
-        self.rows.lock().as_mut().map(|rows| *rows = next.clone()).ok_or_else(being_built)?;
+        self.rows.change(|rows| rows.as_mut().map(|rows| *rows = next.clone())).ok_or_else(being_built)?;
         Ok(next)
     }
 
@@ -182,11 +171,10 @@ impl Cache {
         };
         tracing::warn!("the ledger's cache cannot be used, and will be built again: {failure}");
         // Both go before any wait, since the caller may be dropped at one.
-        let rows = {
-            let mut rows = self.rows.lock();
+        let rows = self.rows.change(|rows| {
             self.covered.set(None);
             rows.take()
-        };
+        });
         if let Some(file) = self.file.clone() {
             let discard = move || std::fs::remove_file(file).map(|()| drop(rows));
             // The next attempt reports a file that could not be removed.
@@ -196,59 +184,28 @@ impl Cache {
     }
 }
 
+#[async_trait]
+impl PackEnds for Cache {
+    async fn pack_ends(&self, first: Position, later: Position) -> Option<(Mark, Mark)> {
+        // A start opens the file beside its first survey.
+        let is_opening = self.filling.try_lock().is_err();
+        let rows = if is_opening { self.rows.find(Clone::clone).await } else { self.rows.get()? };
+        let last = rows.last.filter(|last| first <= last.position)?;
+        let ends = self.run(move || Ok([rows.get(&key_of_pack(first))?, rows.get(&key_of_pack(later))?]));
+        let [end, later_end] = ends.await.ok()?.map(|row| decode(&row));
+        Some((end?, later_end.unwrap_or(last)))
+    }
+}
+
 pub fn being_built() -> Error {
     Error::Unavailable("this coordinator is still building its cache of ids and idempotency keys".into())
-}
-
-impl Additions {
-    fn take(&mut self, index: &Index, last: Mark) -> Result<()> {
-        self.rows.insert(key_of_pack(index.first), encode(&last).into());
-        let visited = index.visit_subjects(|subject, bytes, position| {
-            let (key, rest, length) = key_of(subject, bytes, &mut self.queues);
-            let (item, mut buffer): (Item, _) = ((&rest[..length], position), [0; 64]);
-            let item = postcard::to_slice(&item, &mut buffer).expect("an item has at most 42 bytes");
-            self.rows.entry(key).or_default().extend_from_slice(item);
-            self.bytes += item.len();
-        });
-        visited.map_err(|_| Error::Unavailable(format!("the index of the pack {} cannot be decoded", index.first)))
-    }
-}
-
-type QueueHashes = FxHashMap<String, Digest>;
-
-/// A subject's row, and the bytes that tell the subject from the others there, with their count.
-fn key_of(subject: SubjectRef, encoded: &[u8], queues: &mut QueueHashes) -> (Key, [u8; 21], usize) {
-    let mut of_id = |kind, queue: &str, id: u64| {
-        let known = queues.get(queue).copied();
-        let hash = known.unwrap_or_else(|| *queues.entry(queue.into()).or_insert(digest(queue.as_bytes())));
-        let (mut key, id) = ([kind; 24], id.to_be_bytes());
-        key[1..17].copy_from_slice(&hash[..16]);
-        key[17..].copy_from_slice(&id[..7]);
-        (key, [id[7]; 21], 1)
-    };
-    match subject {
-        SubjectRef::Accepted { queue, id } => of_id(1, queue, id),
-        SubjectRef::Outcome { queue, id } => of_id(2, queue, id),
-        SubjectRef::Key { .. } => {
-            let (mut key, hash) = ([3; 24], digest(encoded));
-            key[1..3].copy_from_slice(&hash[..2]);
-            (key, *hash[2..].first_chunk().expect("a hash is longer"), 21)
-        }
-    }
-}
-
-fn key_of_pack(first: Position) -> Key {
-    let mut key = [4; 24];
-    key[8..16].copy_from_slice(&first.era.to_be_bytes());
-    key[16..].copy_from_slice(&first.slot.to_be_bytes());
-    key
 }
 
 /// The position of the latest entry that has a subject, and the last entry of that pack.
 fn place_of(
     row_at: &mut impl FnMut(Key) -> Result<Bytes, Failure>,
     key: Key,
-    rest: &[u8],
+    byte: u8,
     before: Option<Position>,
     pack_entries: u64,
 ) -> Result<Option<(Position, Mark)>, Failure> {
@@ -256,7 +213,7 @@ fn place_of(
     let (mut items, mut latest) = (&row[..], None);
     while !items.is_empty() {
         let ((found, position), others) = postcard::take_from_bytes::<Item>(items)?;
-        let counts = found == rest && before.is_none_or(|end| position < end);
+        let counts = found == byte && before.is_none_or(|end| position < end);
         (items, latest) = (others, latest.max(counts.then_some(position)));
     }
     let Some(position) = latest else { return Ok(None) };
@@ -286,7 +243,7 @@ mod tests {
                 tokio::task::spawn_blocking(move || released.recv());
                 Err("damage".into())
             }));
-            while cache.rows.lock().is_some() {
+            while cache.rows.read(Option::is_some) {
                 assert!(futures::poll!(&mut failing).is_pending());
                 tokio::task::yield_now().await;
             }

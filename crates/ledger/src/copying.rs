@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures::future::try_join_all;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use tutti_records::{BodyRef, Digest, UploadId};
 use tutti_store::{BODIES, Committed, Fault, Page, Store};
@@ -15,19 +15,15 @@ use crate::body::{CHUNKS_AT_ONCE, Seal};
 use crate::chain::Chain;
 use crate::entry::{Mark, Slot, Taken};
 use crate::error::{Error, Result};
-use crate::indexes::Indexes;
 use crate::label::{self, Label, replace};
-use crate::layout::{self, PACKS, Part, Position};
+use crate::layout::{self, Part, Position};
 use crate::object::{self, Stored};
 use crate::pack::{self, Index, Pack};
 use crate::sources::Sources;
-use crate::waiting::within;
+use crate::waiting::{CALL_MAX, within};
 
-/// How long one call to the copy may take.
-const CALL_MAX: Duration = Duration::from_secs(60);
 const DELETES_IN_A_CALL: usize = 256;
-/// A pack has about 100 kB, and at most 32 MiB.
-const PACKS_AT_ONCE: usize = 8;
+const SLOTS_AT_ONCE: usize = 8;
 
 /// Whether what the copy lists is taken on trust, or read.
 #[derive(Clone, Copy, PartialEq)]
@@ -88,7 +84,7 @@ impl<'a> Copying<'a> {
         let first = base.position().pack(self.sources.pack_entries);
         let is_lacking = !Index::get(&*self.target, first).await?.is_some_and(|index| index.has(base.last.mark));
         if is_lacking || check == Check::Contents {
-            let entries = self.sources.run(first, base.last.mark).await?;
+            let entries = self.sources.run_to_copy(first, base.last.mark).await?;
             Pack { entries, tip: Some(base.clone()) }.write(&*self.target).await?;
         }
         Ok(is_lacking)
@@ -96,7 +92,9 @@ impl<'a> Copying<'a> {
 
     /// A copy that was emptied lacks the oldest pack, and one that was put back lacks the pack before the last.
     pub async fn seems_to_lack_packs(&self) -> Result<bool> {
-        for first in self.packs_newest_first().nth(1).into_iter().chain(self.runs().next()) {
+        let runs = self.runs();
+        let oldest = (runs.count() > 0).then(|| *runs.nth(0).start());
+        for first in runs.with_states().into_iter().skip(1).chain(oldest) {
             let is_pack = self.chain.has_packed(first, self.sources.pack_entries);
             if !object::is_taken(&*self.target, &if is_pack { first.part(Part::Index) } else { first.name() }).await? {
                 return Ok(true);
@@ -178,11 +176,12 @@ impl<'a> Copying<'a> {
                 break;
             }
         }
+        let sound = if check == Check::Contents { self.sound_slots(loose).await? } else { BTreeSet::new() };
         let mut pack_read: Option<(Position, Vec<Mark>)> = None;
         for (index, entry) in self.chain.entries.iter().enumerate() {
             let (is_listed, pack) =
                 (loose.contains(&entry.position()), entry.position().pack(self.sources.pack_entries));
-            if is_listed && index < trusted {
+            if is_listed && index < trusted || sound.contains(&entry.mark) {
                 continue;
             }
             // The copy may have made the next pack already. A pack that ends in abandoned entries is not kept whole.
@@ -205,6 +204,28 @@ impl<'a> Copying<'a> {
         Ok(Filled::Yes)
     }
 
+    /// What the copy has, with no bad bit, in those of its `loose` slots that follow the chain's last pack.
+    async fn sound_slots(&self, loose: &BTreeSet<Position>) -> Result<BTreeSet<Mark>> {
+        let positions =
+            Vec::from_iter(self.chain.entries.iter().map(|it| it.position()).filter(|it| loose.contains(it)));
+        let mut sound = BTreeSet::new();
+        for some in positions.chunks(SLOTS_AT_ONCE) {
+            let mut reads = join_all(some.iter().map(|&position| Slot::get(&*self.target, position))).await;
+            // One failed read among hundreds must not put off the mending of the others. That slot is read again.
+            if reads.iter().all(Result::is_err) {
+                reads.swap_remove(0)?;
+            }
+            for taken in reads.into_iter().flatten() {
+                sound.extend(if let Taken::By { slot, was_mended: false } = taken {
+                    Some(slot.entry.mark)
+                } else {
+                    None
+                });
+            }
+        }
+        Ok(sound)
+    }
+
     /// Makes the copy's slot hold this entry.
     pub async fn place(&self, slot: &Slot, is_listed: bool) -> Result<Filled> {
         let (target, position) = (&*self.target, slot.entry.position());
@@ -225,125 +246,6 @@ impl<'a> Copying<'a> {
             Taken::Free => return Err(Error::Unavailable(format!("its slot {position} changed while it was read"))),
         }
         Ok(Filled::Yes)
-    }
-
-    /// The first slot of each pack, and of each closed era's loose end, up to the chain's last pack.
-    fn runs(&self) -> impl Iterator<Item = Position> {
-        let (pack_entries, base) = (self.sources.pack_entries as usize, self.chain.base_mark());
-        let firsts = self
-            .chain
-            .era_ends()
-            .flat_map(move |end| (0..=end.slot).step_by(pack_entries).map(move |slot| Position { slot, ..end }));
-        firsts.take_while(move |&first| base.is_some_and(|base| first < base.position))
-    }
-
-    fn has_loose(&self, first: Position, loose: &BTreeSet<Position>) -> bool {
-        let slots = (0..self.sources.pack_entries).map(|offset| first.plus(offset));
-        slots.take_while(|&position| self.chain.passes(position)).all(|position| loose.contains(&position))
-    }
-
-    /// The first of the older entries that the copy lists neither in a pack nor loose.
-    pub async fn oldest_lacking(&self) -> Result<Option<Position>> {
-        let loose = layout::loose(&*self.target).await?;
-        let listed = BTreeSet::from_iter(self.target.list(PACKS).await?);
-        let is_packed = |first: Position| {
-            self.chain.has_packed(first, self.sources.pack_entries)
-                && [Part::Index, Part::Entries].iter().all(|&part| listed.contains(&first.part(part)))
-        };
-        Ok(self.runs().find(|&first| !is_packed(first) && !self.has_loose(first, &loose)))
-    }
-
-    /// Copies the packs before the last, and the loose ends of the closed eras among them. The inner result names a pack whose
-    /// entries no copy has, which holds up nothing else.
-    pub async fn older_packs(&self, check: Check) -> Result<Result<()>> {
-        let (pack_entries, target) = (self.sources.pack_entries, &*self.target);
-        let (listed, loose) = (BTreeSet::from_iter(target.list(PACKS).await?), layout::loose(target).await?);
-        let before_last = self.packs_newest_first().nth(1);
-        let is_lacking = |first: Position| {
-            let lacks = |part| check == Check::Contents || !listed.contains(&first.part(part));
-            if self.chain.has_packed(first, pack_entries) {
-                return lacks(Part::Index) || lacks(Part::Entries) || Some(first) == before_last && lacks(Part::State);
-            }
-            check == Check::Contents || !self.has_loose(first, &loose)
-        };
-        let Some(oldest) = self.runs().find(|&first| is_lacking(first)) else { return Ok(Ok(())) };
-        let (mut indexes, mut result) = (Indexes::new(self.sources, self.chain.base_mark(), oldest), Ok(()));
-        while !indexes.has_ended() {
-            let mut lacking = Vec::new();
-            while lacking.len() < PACKS_AT_ONCE
-                && let Some((index, last)) = indexes.next().await?
-            {
-                lacking.extend(is_lacking(index.first).then_some(async move { self.older_pack(&index, last).await }));
-            }
-            result = try_join_all(lacking).await?.into_iter().fold(result, Result::and);
-        }
-        Ok(result)
-    }
-
-    /// The chain's packs from before its last restore under whose names the copy has another history's.
-    pub async fn rival_packs(&self) -> Result<Vec<(Index, Mark)>> {
-        let (restored, mut rivals) = (self.chain.label().era, Vec::new());
-        let closed = self.chain.tip.closed.iter().copied().rfind(|last| last.position.era < restored);
-        let mut indexes = Indexes::new(self.sources, closed.min(self.chain.base_mark()), Position::default());
-        while let Some((index, last)) = indexes.next().await? {
-            if last.position.ends_a_pack(self.sources.pack_entries)
-                && Index::get(&*self.target, index.first).await?.is_some_and(|held| !held.has(last))
-            {
-                rivals.push((index, last));
-            }
-        }
-        Ok(rivals)
-    }
-
-    /// Sets those aside, and copies the chain's own.
-    pub async fn replace_rival_packs(&self) -> Result<()> {
-        let mut result = Ok(());
-        for (index, last) in self.rival_packs().await? {
-            result = result.and(self.older_pack(&index, last).await?);
-        }
-        result
-    }
-
-    /// Reads and mends the loose ends of the closed eras before the last pack, which no pack will ever replace.
-    pub async fn closed_ends(&self) -> Result<()> {
-        let base = self.chain.base_mark().map(|base| base.position);
-        let is_loose =
-            |last: &&Mark| Some(last.position) < base && !last.position.ends_a_pack(self.sources.pack_entries);
-        for &last in Vec::from_iter(self.chain.tip.closed.iter().filter(is_loose)) {
-            self.older_pack(&self.sources.index_ending_in(last).await?, last).await??;
-        }
-        Ok(())
-    }
-
-    async fn older_pack(&self, index: &Index, last: Mark) -> Result<Result<()>> {
-        let is_pack = last.position.ends_a_pack(self.sources.pack_entries);
-        let entries = match self.sources.run(index.first, last).await {
-            Ok(entries) if is_pack => {
-                let keeps_state = self.packs_newest_first().nth(1) == Some(index.first);
-                let tip = if keeps_state { self.sources.tip(last).await.ok() } else { None };
-                return Ok(Ok(Pack { entries, tip }.write(&*self.target).await?));
-            }
-            Ok(entries) => entries,
-            // The index still leads to the earlier packs, and still shows which keys are taken.
-            Err(hole) if is_pack => {
-                pack::ensure(&*self.target, &index.first.part(Part::Index), &index.encode()).await?;
-                let why = format!("no copy that answers has the entries {} to {}", index.first, hole.mark.position);
-                return Ok(Err(match hole.miss.silence {
-                    Some(fault) => Error::Unavailable(format!("{why}, and one copy cannot be used: {fault}")),
-                    None => Error::Refused(why),
-                }));
-            }
-            Err(hole) => return Err(hole.into()),
-        };
-        let mut parent = match index.parent {
-            Some(parent) => Some(self.sources.entry(parent).await?),
-            None => None,
-        };
-        for entry in entries {
-            let slot = Slot { parent: parent.replace(entry.clone()), entry };
-            let _always_closed = self.place(&slot, true).await?;
-        }
-        Ok(Ok(()))
     }
 
     /// Deletes the slots that the copy's own packs hold, once it has read those packs back, and the states before the last two.
@@ -369,22 +271,11 @@ impl<'a> Copying<'a> {
                     }
                 }
                 self.delete(slots.iter().map(|position| position.name())).await?;
-                let mut earlier = self.packs_newest_first().skip(2).skip_while(|&earlier| earlier > first);
+                let mut earlier = self.runs().packs_newest_first().skip(2).skip_while(|&earlier| earlier > first);
                 self.delete(earlier.by_ref().take(3).map(|earlier| earlier.part(Part::State))).await?;
             }
         }
         Ok(())
-    }
-
-    /// The first slot of each of the chain's packs.
-    pub fn packs_newest_first(&self) -> impl Iterator<Item = Position> + Send + use<> {
-        let (pack_entries, base) = (self.sources.pack_entries, self.chain.base_mark().map(|base| base.position));
-        let ends = Vec::from_iter(
-            self.chain.era_ends().filter_map(|end| base.filter(|base| end.era <= base.era).map(|base| end.min(base))),
-        );
-        ends.into_iter().rev().flat_map(move |end| {
-            (0..(end.slot + 1) / pack_entries).rev().map(move |pack| Position { slot: pack * pack_entries, ..end })
-        })
     }
 
     /// Deletes the bodies that the chain's state condemns.

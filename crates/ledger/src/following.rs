@@ -18,7 +18,7 @@ use crate::entry::Mark;
 use crate::error::{Error, Result};
 use crate::heartbeat::{Gossip, HEARD_FOR, Hints, Known, Role};
 use crate::label::{self, Label, Labelled, NO_LABEL};
-use crate::layout::{self, BACKUP_END, HINTS, MIRROR_NUMBER};
+use crate::layout::{self, BACKUP_END, HINTS, MIRROR_NUMBER, Part};
 use crate::node::Node;
 use crate::object::{self, decode, encode, is_taken};
 use crate::outflow::Outflow;
@@ -39,6 +39,7 @@ pub fn start(node: &Arc<Node>) {
     node.spawn(retry_bodies(node.clone()));
     node.spawn(notice_stalls(node.clone()));
     node.spawn(make_packs(node.clone()));
+    node.spawn(keep_cache(node.clone()));
     node.spawn(keep_hints(node.clone()));
     node.spawn(notice_repairs(node.clone()));
     let shared = node.clone();
@@ -251,7 +252,14 @@ async fn check_archive(node: Arc<Node>) {
         {
             node.status.lock().old_ledger_lives = halt;
         }
-        if let Ok(has_it) = is_taken(&archive, &chain.position().name()).await {
+        // A coordinator with an old disk may be the one that is behind.
+        let (slot, pack) = (chain.position(), chain.position().pack(node.options.pack_entries));
+        let has_it = async {
+            Ok::<_, Fault>(
+                is_taken(&archive, &slot.name()).await? || is_taken(&archive, &pack.part(Part::Index)).await?,
+            )
+        };
+        if let Ok(has_it) = has_it.await {
             let advice = "check that every coordinator has the same --archive";
             let warning =
                 || format!("{ARCHIVE} stays behind the log, and lacks the entry {}; {advice}", chain.position());
@@ -301,32 +309,38 @@ async fn notice_stalls(node: Arc<Node>) {
     }
 }
 
-/// Keeps the cache up with the chain, and makes each pack when it is due.
+/// Makes each pack when it is due.
 async fn make_packs(node: Arc<Node>) {
     let (cache, pack_entries) = (&node.log.reader.cache, node.options.pack_entries);
-    let is_covered = |chain: &Chain| cache.covered.read(|covered| Cache::covers(covered, chain));
     loop {
-        let chain = tokio::select! {
-            biased;
-            chain = node.log.until(|chain| Pack::is_due(chain, pack_entries) || !is_covered(chain)) => chain,
-            // A look-up that finds damage throws the cache away.
-            () = sleep(node.options.periods.probe) => continue,
-        };
-        let mut result = Ok(());
-        if let Some(Pack { entries, tip: Some(base) }) = Pack::due(&chain, pack_entries) {
-            result = save_pack(&node, Pack { entries, tip: Some(base.clone()) }, &chain).await;
-            if result.is_ok() {
-                // The cache goes first, so that no look-up has to wait for it.
-                let _ = timeout(PATIENCE, cache.catch_up(&chain.packed_to(base.clone()), node.sources())).await;
-                node.log.pack_to(base);
-                continue;
-            }
+        let chain = node.log.until(|chain| Pack::is_due(chain, pack_entries)).await;
+        let pack = Pack::due(&chain, pack_entries).expect("a pack is due");
+        let base = pack.tip.clone().expect("a new pack has its state");
+        let result = save_pack(&node, pack, &chain).await;
+        node.warn("packs", result.as_ref().err().map(|error| format!("the ledger's packs cannot be kept up: {error}")));
+        if result.is_err() {
+            sleep(node.options.periods.probe).await;
+            continue;
         }
-        result = cache.catch_up(&chain, node.sources()).await.and(result);
-        node.warn(
-            "cache",
-            result.as_ref().err().map(|error| format!("the ledger's packs or cache cannot be kept up: {error}")),
-        );
+        // A cache that is in use goes first, so that no look-up has to wait for it.
+        if cache.covered.read(|covered| Cache::covers(covered, &chain)) {
+            let _ = timeout(PATIENCE, cache.catch_up(&chain.packed_to(base.clone()), node.sources())).await;
+        }
+        node.log.pack_to(base);
+    }
+}
+
+/// Fills the cache whenever it does not cover the chain.
+async fn keep_cache(node: Arc<Node>) {
+    let cache = &node.log.reader.cache;
+    loop {
+        // A look-up that finds damage throws the cache away.
+        let is_behind = node.log.until(|chain| !cache.covered.read(|covered| Cache::covers(covered, chain)));
+        let result = match timeout(node.options.periods.probe, is_behind).await {
+            Ok(chain) => cache.catch_up(&chain, node.sources()).await,
+            Err(_) => Ok(()),
+        };
+        node.warn("cache", result.as_ref().err().map(|error| format!("the ledger's cache cannot be kept up: {error}")));
         if result.is_err() {
             sleep(node.options.periods.probe).await;
         }

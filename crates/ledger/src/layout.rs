@@ -8,6 +8,7 @@
 //! packs/ERA/FIRST.entries   256 entries, from the slot FIRST
 //! packs/ERA/FIRST.state     the state after them
 //! packs/ERA/FIRST.index     their hashes, and the slots of their ids and idempotency keys
+//! packed                    how many of the oldest packs this copy has been found to have
 //! bodies/EPOCH-UPLOAD/...   chunks of up to 1 MiB, and a seal
 //! set-aside/                whatever was replaced, and the entries that a restore has abandoned
 //! backup-end                in a backup, its last entry
@@ -25,6 +26,8 @@ pub const LABEL: &str = "chain/label";
 pub const ERAS: &str = "chain/eras/";
 pub const LOG: &str = "chain/log/";
 pub const PACKS: &str = "chain/packs/";
+/// It speaks only for its own copy, and is never copied.
+pub const PACKED: &str = "chain/packed";
 pub const SET_ASIDE: &str = "chain/set-aside/";
 /// It lies among the slots, so that the one listing of a survey shows both.
 pub const EVIDENCE: &str = "chain/log/evidence/";

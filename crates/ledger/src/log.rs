@@ -29,7 +29,9 @@ pub struct Log {
 
 impl Log {
     pub fn new(sources: Arc<Sources>, cache: Option<PathBuf>) -> Log {
-        let reader = Arc::new(Reader { sources, cache: Cache::new(cache), latest: Signal::default() });
+        let cache = Arc::new(Cache::new(cache));
+        sources.landmarks.cache.get_or_init(|| cache.clone());
+        let reader = Arc::new(Reader { sources, cache, latest: Signal::default() });
         let (remembered, evidence, has_lacked) = Default::default();
         Log { reader, views: watch::Sender::new(None), remembered, evidence, has_lacked }
     }

@@ -53,7 +53,7 @@ pub struct Periods {
     pub probe: Duration,
     /// Between two comparisons of a copy's slots and bodies with the chain.
     pub tend: Duration,
-    /// The same for its packs, and for the contents of its slots.
+    /// The same for its newest packs and some older ones, and for the contents of its slots.
     pub tend_packs: Duration,
     /// Between two objects that are read in search of damage.
     pub scrub: Duration,

@@ -1,48 +1,68 @@
-//! The cache's rows, in a Merkle tree of three levels on redb.
+//! The cache's rows, in a Merkle trie on redb. A leaf that has grown too large becomes a branch, so a read or a write of one
+//! row takes a few small nodes at any size.
 //!
 //! redb checks no checksum when it reads, and its file keeps earlier versions of its pages. So a checksum beside a row would not
 //! show that the row is the latest. Here each node's checksum is in its parent, and the root stays in memory. A row is absent only
 //! if the leaf that the root vouches for lacks it.
 
-use std::collections::BTreeMap;
 use std::error::Error;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use redb::{Database, Durability, ReadOnlyTable, ReadableDatabase, ReadableTable, Table, TableDefinition};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tutti_records::digest;
 
 use crate::entry::Mark;
 use crate::object::{decode, encode};
 
+/// A row's key is a hash, so that the rows spread evenly.
 pub type Key = [u8; 24];
 pub type Failure = Box<dyn Error + Send + Sync>;
-/// A node's checksum. An empty node has the default, and is not stored.
-type Sum = [u8; 8];
-/// A node's key in the file.
+/// A node's key in the file: its kind, its path and its depth.
 type Place = [u8; 24];
-type Leaf = BTreeMap<Key, Bytes>;
+/// A row, or some bytes for its end.
+type Record<'a> = (&'a Key, &'a [u8]);
+type Branch = [Link; 16];
+type Nodes<'a> = Table<'a, &'static Place, &'static [u8]>;
 
 const NODES: TableDefinition<&Place, &[u8]> = TableDefinition::new("subjects");
-const ROOT: Place = [0; 24];
+const ROOT: Place = [1; 24];
+/// The root of an earlier version's rows, which are built again.
+const EARLIER_ROOT: Place = [0; 24];
+/// The root has a child for each first byte of a key. Each branch beneath it takes half a byte more.
+const CHILDREN_OF_ROOT: usize = 256;
+const DEPTH_FIRST: u8 = 2;
+const DEPTH_MAX: u8 = 42;
+const LEAF_BYTES_MAX: usize = 8000;
+const DAMAGED: &str = "a row is damaged, missing or out of date";
 
-/// The checksums of 256 nodes, in rows of 16, since serde takes no longer array.
-#[derive(Clone, Default, Serialize, Deserialize)]
-struct Branch([[Sum; 16]; 16]);
+/// A node's checksum, whose last bit is set for a leaf. An empty leaf has the default, and is not stored.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Link([u8; 8]);
 
-impl Branch {
-    fn child(&mut self, number: u8) -> &mut Sum {
-        &mut self.0.as_flattened_mut()[usize::from(number)]
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Branch = 2,
+    Leaf = 3,
+}
+
+impl Link {
+    fn to(kind: Kind, node: &[u8]) -> Link {
+        let mut sum: [u8; 8] = *digest(node).first_chunk().expect("a hash is longer");
+        sum[7] = sum[7] & !3 | kind as u8;
+        Link(sum)
+    }
+
+    fn kind(self) -> Kind {
+        if self.0[7] & 3 == Kind::Branch as u8 { Kind::Branch } else { Kind::Leaf }
     }
 }
 
 /// The rows as one transaction left them.
 pub struct Rows {
     nodes: ReadOnlyTable<&'static Place, &'static [u8]>,
-    root: Branch,
-    /// The last entry that the rows cover. There is none while they are being filled.
+    root: Vec<Link>,
+    /// The last entry that the rows cover. There is none until they have been filled.
     pub last: Option<Mark>,
     database: Arc<Database>,
 }
@@ -54,8 +74,12 @@ impl Rows {
             Err(redb::TableError::TableDoesNotExist(_)) => return Rows::empty(database),
             nodes => nodes?,
         };
+        if nodes.get(&EARLIER_ROOT)?.is_some() {
+            drop(nodes);
+            return Rows::empty(database);
+        }
         let stored = nodes.get(&ROOT)?.ok_or("its root is missing")?;
-        let sound = stored.value().split_last_chunk().filter(|(root, sum)| sum_of(root) == **sum);
+        let sound = stored.value().split_last_chunk().filter(|(root, sum)| Link::to(Kind::Branch, root).0 == **sum);
         let (root, last) = sound.and_then(|(root, _)| decode(root)).ok_or("its root is damaged")?;
         drop(stored);
         Ok(Rows { nodes, root, last, database })
@@ -64,7 +88,7 @@ impl Rows {
     fn empty(database: Arc<Database>) -> Result<Rows, Failure> {
         let transaction = database.begin_write()?;
         transaction.delete_table(NODES)?;
-        Rows::commit(database, transaction, Branch::default(), None)
+        Rows::commit(database, transaction, vec![Link::default(); CHILDREN_OF_ROOT], None)
     }
 
     pub fn cleared(&self) -> Result<Rows, Failure> {
@@ -72,56 +96,94 @@ impl Rows {
     }
 
     /// The row's bytes, of which an absent row has none.
-    pub fn get(&self, key: &Key) -> Result<Bytes, Failure> {
-        let [high, low] = path_of(key);
-        let mut branch: Branch = self.node(place_of(&[high]), self.root.0.as_flattened()[usize::from(high)])?;
-        Ok(self.node::<Leaf>(place_of(&[high, low]), *branch.child(low))?.remove(key).unwrap_or_default())
-    }
-
-    fn node<T: Default + DeserializeOwned>(&self, place: Place, sum: Sum) -> Result<T, Failure> {
-        if sum == Sum::default() {
-            return Ok(T::default());
+    pub fn get(&self, key: &Key) -> Result<Vec<u8>, Failure> {
+        let (mut link, mut depth) = (self.root[usize::from(key[0])], DEPTH_FIRST);
+        while link.kind() == Kind::Branch {
+            (link, depth) = (self.branch(key, depth, link)?[digit(key, depth)], depth + 1);
         }
-        let stored = self.nodes.get(&place)?.filter(|stored| sum_of(stored.value()) == sum);
-        Ok(stored.and_then(|stored| decode(stored.value())).ok_or("a row is damaged, missing or out of date")?)
+        let leaf = self.node(key, depth, link)?;
+        Ok(records(&leaf)?.into_iter().find(|(held, _)| *held == key).map_or(Vec::new(), |(_, row)| row.to_vec()))
     }
 
-    /// The rows with these bytes added to their ends.
+    fn branch(&self, key: &Key, depth: u8, link: Link) -> Result<Branch, Failure> {
+        Ok(decode(&self.node(key, depth, link)?).ok_or(DAMAGED)?)
+    }
+
+    fn node(&self, key: &Key, depth: u8, link: Link) -> Result<Vec<u8>, Failure> {
+        if link == Link::default() {
+            return Ok(Vec::new());
+        }
+        let stored = self.nodes.get(&place_of(link.kind(), key, depth))?;
+        Ok(stored.filter(|stored| Link::to(link.kind(), stored.value()) == link).ok_or(DAMAGED)?.value().to_vec())
+    }
+
+    /// The rows with more bytes at their ends. `added` gives the records whose keys begin with a byte, from [`push_record`].
     pub fn extended(
         &self,
-        added: impl IntoIterator<Item = (Key, Vec<u8>)>,
+        mut added: impl FnMut(u8) -> Result<Vec<u8>, Failure>,
         last: Option<Mark>,
     ) -> Result<Rows, Failure> {
-        let mut added = Vec::from_iter(added.into_iter().map(|(key, bytes)| (path_of(&key), key, bytes)));
-        added.sort_unstable_by_key(|&(path, ..)| path);
         let (transaction, mut root) = (self.database.begin_write()?, self.root.clone());
         let mut nodes = transaction.open_table(NODES)?;
-        for of_branch in added.chunk_by(|one, other| one.0[0] == other.0[0]) {
-            let [high, _] = of_branch[0].0;
-            let mut branch: Branch = self.node(place_of(&[high]), *root.child(high))?;
-            for of_leaf in of_branch.chunk_by(|one, other| one.0 == other.0) {
-                let [_, low] = of_leaf[0].0;
-                let mut leaf: Leaf = self.node(place_of(&[high, low]), *branch.child(low))?;
-                for (_, key, bytes) in of_leaf {
-                    let row = leaf.entry(*key).or_default();
-                    *row = [&row[..], bytes].concat().into();
-                }
-                *branch.child(low) = put(&mut nodes, place_of(&[high, low]), &leaf)?;
+        for (link, first_byte) in root.iter_mut().zip(0..=u8::MAX) {
+            let bytes = added(first_byte)?;
+            let mut records = records(&bytes)?;
+            records.sort_by_key(|&(key, _)| key);
+            if !records.is_empty() {
+                *link = self.extend(&mut nodes, DEPTH_FIRST, *link, &records)?;
             }
-            *root.child(high) = put(&mut nodes, place_of(&[high]), &branch)?;
         }
         drop(nodes);
         Rows::commit(self.database.clone(), transaction, root, last)
     }
 
+    /// Writes the node's next version. The `added` records are in order, and all belong beneath it.
+    fn extend(&self, nodes: &mut Nodes, depth: u8, link: Link, added: &[Record]) -> Result<Link, Failure> {
+        let key = added[0].0;
+        if link.kind() == Kind::Branch {
+            return self.extend_branch(nodes, depth, self.branch(key, depth, link)?, added);
+        }
+        let held = self.node(key, depth, link)?;
+        let mut all = records(&held)?;
+        all.extend(added);
+        all.sort_by_key(|&(key, _)| key);
+        let rows = || all.chunk_by(|one, other| one.0 == other.0);
+        let bytes = rows().count() * size_of::<Key>() + all.iter().map(|(_, bytes)| bytes.len()).sum::<usize>();
+        if bytes > LEAF_BYTES_MAX && rows().nth(1).is_some() && depth < DEPTH_MAX {
+            nodes.remove(&place_of(Kind::Leaf, key, depth))?;
+            return self.extend_branch(nodes, depth, Branch::default(), &all);
+        }
+        let (mut leaf, mut row) = (Vec::new(), Vec::new());
+        for pieces in rows() {
+            row.clear();
+            pieces.iter().for_each(|(_, bytes)| row.extend_from_slice(bytes));
+            push_record(&mut leaf, pieces[0].0, &row);
+        }
+        put(nodes, Kind::Leaf, key, depth, &leaf)
+    }
+
+    fn extend_branch(
+        &self,
+        nodes: &mut Nodes,
+        depth: u8,
+        mut branch: Branch,
+        added: &[Record],
+    ) -> Result<Link, Failure> {
+        for of_child in added.chunk_by(|one, other| digit(one.0, depth) == digit(other.0, depth)) {
+            let link = &mut branch[digit(of_child[0].0, depth)];
+            *link = self.extend(nodes, depth + 1, *link, of_child)?;
+        }
+        put(nodes, Kind::Branch, added[0].0, depth, &encode(&branch))
+    }
+
     fn commit(
         database: Arc<Database>,
         mut transaction: redb::WriteTransaction,
-        root: Branch,
+        root: Vec<Link>,
         last: Option<Mark>,
     ) -> Result<Rows, Failure> {
         let encoded = encode(&(&root, last));
-        transaction.open_table(NODES)?.insert(&ROOT, &*[&encoded[..], &sum_of(&encoded)].concat())?;
+        transaction.open_table(NODES)?.insert(&ROOT, &*[&encoded[..], &Link::to(Kind::Branch, &encoded).0].concat())?;
         transaction.set_durability(Durability::Immediate)?;
         // Otherwise a start after a crash would read the whole file.
         transaction.set_quick_repair(last.is_some());
@@ -130,50 +192,81 @@ impl Rows {
     }
 }
 
-fn put(nodes: &mut Table<&Place, &[u8]>, place: Place, node: &impl Serialize) -> Result<Sum, Failure> {
-    let encoded = encode(node);
-    nodes.insert(&place, &*encoded)?;
-    Ok(sum_of(&encoded))
+pub fn push_record(records: &mut Vec<u8>, key: &Key, bytes: &[u8]) {
+    records.extend_from_slice(key);
+    records.extend_from_slice(postcard::to_slice(&bytes.len(), &mut [0; 10]).expect("a length has at most 10 bytes"));
+    records.extend_from_slice(bytes);
 }
 
-/// The place of the node at the end of this path from the root, which is the first level.
-fn place_of(path: &[u8]) -> Place {
-    let mut place = Place::default();
-    place[0] = path.len() as u8 + 1;
-    place[1..=path.len()].copy_from_slice(path);
+fn records(mut rest: &[u8]) -> Result<Vec<Record<'_>>, Failure> {
+    let mut records = Vec::new();
+    while let Some((key, after_key)) = rest.split_first_chunk() {
+        let bytes;
+        (bytes, rest) = postcard::take_from_bytes(after_key)?;
+        records.push((key, bytes));
+    }
+    Ok(records)
+}
+
+fn put(nodes: &mut Nodes, kind: Kind, key: &Key, depth: u8, node: &[u8]) -> Result<Link, Failure> {
+    nodes.insert(&place_of(kind, key, depth), node)?;
+    Ok(Link::to(kind, node))
+}
+
+/// The half of a byte that leads on from this depth.
+fn digit(key: &Key, depth: u8) -> usize {
+    usize::from(key[usize::from(depth / 2)] >> (4 - depth % 2 * 4) & 15)
+}
+
+fn place_of(kind: Kind, key: &Key, depth: u8) -> Place {
+    let (mut place, whole_bytes) = (Place::default(), usize::from(depth / 2));
+    place[1..=whole_bytes].copy_from_slice(&key[..whole_bytes]);
+    place[1 + whole_bytes] = key[whole_bytes] & (0xf0 * (depth % 2));
+    (place[0], place[23]) = (kind as u8, depth);
     place
-}
-
-fn path_of(key: &Key) -> [u8; 2] {
-    *digest(key).first_chunk().expect("a hash is longer")
-}
-
-fn sum_of(bytes: &[u8]) -> Sum {
-    *digest(bytes).first_chunk().expect("a hash is longer")
 }
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+    use std::ops::Range;
+
     use redb::{Builder, backends::InMemoryBackend};
 
     use super::*;
+
+    fn database() -> Arc<Database> {
+        Arc::new(Builder::new().create_with_backend(InMemoryBackend::new()).unwrap())
+    }
 
     fn nodes_of(rows: &Rows) -> BTreeMap<Place, Vec<u8>> {
         rows.nodes.iter().unwrap().map(Result::unwrap).map(|(at, node)| (*at.value(), node.value().into())).collect()
     }
 
+    /// The keys have only two first bytes, so that the trie is as deep as a far larger one.
+    fn key(number: u32) -> Key {
+        let mut key: Key = *digest(&number.to_le_bytes()).first_chunk().unwrap();
+        key[0] &= 1;
+        key
+    }
+
+    fn with(rows: &Rows, numbers: Range<u32>, bytes: &[u8]) -> Rows {
+        let mut added = vec![Vec::new(); CHILDREN_OF_ROOT];
+        numbers.map(key).for_each(|key| push_record(&mut added[usize::from(key[0])], &key, bytes));
+        rows.extended(|first_byte| Ok(added[usize::from(first_byte)].clone()), None).unwrap()
+    }
+
     /// A bad pointer in the file shows an earlier version of some nodes, or none.
     #[test]
     fn no_earlier_version_of_any_node_hides_a_row() {
-        let database = Arc::new(Builder::new().create_with_backend(InMemoryBackend::new()).unwrap());
-        let keys = Vec::from_iter((0..40).map(|key| [key; 24]));
-        let old =
-            Rows::open(database.clone()).unwrap().extended(keys[..20].iter().map(|&it| (it, vec![1])), None).unwrap();
-        let new = old.extended(keys.iter().map(|&key| (key, vec![2])), None).unwrap();
+        let (database, first, second) = (database(), [1; 500], [2; 500]);
+        let old = with(&Rows::open(database.clone()).unwrap(), 0..30, &first);
+        let new = with(&old, 0..60, &second);
         let (before, after) = (nodes_of(&old), nodes_of(&new));
-        let expected = |key: &Key| if key[0] < 20 { &[1, 2][..] } else { &[2] };
-        assert!(keys.iter().all(|key| new.get(key).unwrap() == expected(key)));
-        assert!(new.get(&[99; 24]).unwrap().is_empty());
+        assert!(after.keys().any(|place| place[0] == Kind::Branch as u8));
+        let expected = |number| if number < 30 { [first, second].concat() } else { second.to_vec() };
+        assert!((0..60).all(|number| new.get(&key(number)).unwrap() == expected(number)));
+        assert!(new.get(&key(99)).unwrap().is_empty());
         for place in after.keys().filter(|&&place| place != ROOT) {
             let transaction = database.begin_write().unwrap();
             let mut nodes = transaction.open_table(NODES).unwrap();
@@ -185,8 +278,30 @@ mod tests {
             drop(nodes);
             transaction.commit().unwrap();
             let stale = Rows::open(database.clone()).unwrap();
-            assert!(keys.iter().all(|key| stale.get(key).ok().is_none_or(|row| row == expected(key))));
-            assert!(keys.iter().any(|key| stale.get(key).is_err()));
+            assert!((0..60).all(|number| stale.get(&key(number)).ok().is_none_or(|row| row == expected(number))));
+            assert!((0..60).any(|number| stale.get(&key(number)).is_err()));
         }
+    }
+
+    #[test]
+    fn one_more_row_rewrites_a_few_small_nodes_at_any_size() {
+        let mut rows = Rows::open(database()).unwrap();
+        for numbers in [0..100, 100..1_000, 1_000..10_000, 10_000..100_000] {
+            rows = with(&rows, numbers.clone(), &[7; 7]);
+            let (before, after) = (nodes_of(&rows), nodes_of(&with(&rows, 0..1, &[8])));
+            let rewritten = after.iter().filter(|(place, node)| before.get(*place) != Some(node));
+            assert!(rewritten.map(|(_, node)| node.len()).sum::<usize>() < 12_000, "{numbers:?}");
+            rows = Rows::open(rows.database.clone()).unwrap();
+            assert!((1..numbers.end).step_by(97).all(|number| rows.get(&key(number)).unwrap() == [7; 7]));
+        }
+    }
+
+    #[test]
+    fn an_earlier_versions_rows_are_given_up() {
+        let database = database();
+        let transaction = database.begin_write().unwrap();
+        transaction.open_table(NODES).unwrap().insert(&EARLIER_ROOT, &b"earlier"[..]).unwrap();
+        transaction.commit().unwrap();
+        assert_eq!(Vec::from_iter(nodes_of(&Rows::open(database).unwrap()).into_keys()), [ROOT]);
     }
 }

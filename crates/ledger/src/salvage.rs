@@ -14,6 +14,7 @@ use crate::chain::Chain;
 use crate::copying::{Bounded, Check};
 use crate::entry::Entry;
 use crate::error::{Error, Result};
+use crate::holdings::Search;
 use crate::label;
 use crate::layout::{self, BACKUP_END, Position, SET_ASIDE};
 use crate::node::Node;
@@ -110,8 +111,9 @@ async fn search<F: Future<Output = Result<Reply>>>(
     submit: &impl Fn(Request) -> F,
 ) -> Result<()> {
     let (node, mut pool): (&Node, _) = (&tenure.node, Pool::default());
+    let search = Search { pack_entries: node.options.pack_entries, beyond: Some(chain) };
     for (mirror, store) in stores {
-        pool.add(store, *mirror, |position| is_abandoned(chain, position)).await?;
+        pool.add(store, *mirror, |position| is_abandoned(chain, position), search).await?;
     }
     let abandoned = pool.abandoned(chain, node.sources(), chain.label().era, Check::Names).await?;
     let traces = abandoned.traces(chain).await?;

@@ -9,20 +9,23 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tutti_records::Digest;
 use tutti_store::{Fault, Store};
 
 use crate::chain::{Chain, Tip};
 use crate::entry::{Entry, Mark, Slot};
 use crate::error::Error;
+use crate::landmarks::Landmarks;
 use crate::layout::{Part, Position};
 use crate::object;
 use crate::pack::{self, Index};
-use crate::waiting::{PATIENCE, within};
+use crate::waiting::{CALL_MAX, PATIENCE, within};
 
 /// A copy that has not answered in this time is no longer waited for before the next one is asked.
 const HEDGE_AFTER: Duration = Duration::from_millis(50);
+/// The same for a pack that is being copied, as a multiple of the time that the last pack took.
+const HEDGE_AFTER_PACKS: u32 = 4;
 /// A long walk down the log asks for this many slots at once.
 const READ_AHEAD_SLOTS: u64 = 32;
 const READ_AHEAD_PATIENCE: Duration = Duration::from_secs(1);
@@ -49,17 +52,35 @@ impl From<Hole> for Error {
     }
 }
 
+/// How long a read waits before it asks the next copy too, and before it gives a copy up.
+#[derive(Clone, Copy)]
+struct Waits {
+    hedge: Duration,
+    patience: Duration,
+}
+
+const USUAL: Waits = Waits { hedge: HEDGE_AFTER, patience: PATIENCE };
+
 /// Copies to read from, the nearest first.
 pub struct Sources {
     stores: Vec<Arc<dyn Store>>,
     pub pack_entries: u64,
     /// The pack that was read last, since outcomes are mostly read in order.
     last_pack: Mutex<Arc<Vec<Arc<Entry>>>>,
+    last_pack_took: Mutex<Duration>,
+    pub landmarks: Arc<Landmarks>,
 }
 
 impl Sources {
     pub fn new(stores: Vec<Arc<dyn Store>>, pack_entries: u64) -> Arc<Sources> {
-        Arc::new(Sources { stores, pack_entries, last_pack: Mutex::default() })
+        let (last_pack, last_pack_took, landmarks) = Default::default();
+        Arc::new(Sources { stores, pack_entries, last_pack, last_pack_took, landmarks })
+    }
+
+    /// Other copies, with the same landmarks.
+    pub fn among(&self, stores: Vec<Arc<dyn Store>>) -> Arc<Sources> {
+        let ((last_pack, last_pack_took), landmarks) = (Default::default(), self.landmarks.clone());
+        Arc::new(Sources { stores, pack_entries: self.pack_entries, last_pack, last_pack_took, landmarks })
     }
 
     /// The first thing that `read` finds in any copy.
@@ -67,11 +88,18 @@ impl Sources {
     where
         F: Future<Output = Result<Option<T>, Fault>>,
     {
+        self.find_with(USUAL, read).await
+    }
+
+    async fn find_with<T, F>(&self, waits: Waits, read: impl Fn(Arc<dyn Store>) -> F) -> Result<T, Miss>
+    where
+        F: Future<Output = Result<Option<T>, Fault>>,
+    {
         let (mut next, mut asked, mut miss) = (0, FuturesUnordered::new(), Miss::default());
         loop {
-            asked.extend(self.stores.get(next).map(|store| within(PATIENCE, read(store.clone()))));
+            asked.extend(self.stores.get(next).map(|store| within(waits.patience, read(store.clone()))));
             next += 1;
-            match timeout(if next < self.stores.len() { HEDGE_AFTER } else { PATIENCE }, asked.next()).await {
+            match timeout(if next < self.stores.len() { waits.hedge } else { waits.patience }, asked.next()).await {
                 Ok(Some(Ok(Some(found)))) => return Ok(found),
                 Ok(Some(Ok(None))) => miss.answered += 1,
                 Ok(Some(Err(fault))) => miss.silence = Some(fault),
@@ -90,19 +118,19 @@ impl Sources {
     }
 
     pub async fn entry(&self, mark: Mark) -> Result<Arc<Entry>, Hole> {
-        let mut around = self.around(mark).await?.into_iter();
+        let mut around = self.around(mark, USUAL).await?.into_iter();
         Ok(around.find(|entry| entry.mark == mark).expect("the entry is among those that came with it"))
     }
 
     /// This entry, and those that are stored with it: in its own slot, in its pack, or in its child's slot.
-    async fn around(&self, mark: Mark) -> Result<Vec<Arc<Entry>>, Hole> {
+    async fn around(&self, mark: Mark, waits: Waits) -> Result<Vec<Arc<Entry>>, Hole> {
         let has_it = |entries: &Vec<Arc<Entry>>| entries.iter().any(|entry| entry.mark == mark);
         let remembered = self.last_pack.lock().clone();
         if has_it(&remembered) {
             return Ok(remembered.to_vec());
         }
-        let found = self.find(|store| async move {
-            let store = &*store;
+        let found = self.find_with(waits, |store| async move {
+            let (store, began) = (&*store, Instant::now());
             let in_slot = |position| async move {
                 let slot = Slot::get(store, position).await?.slot();
                 Ok::<_, Fault>(slot.map(|slot| Vec::from_iter(slot.entries())).filter(has_it))
@@ -113,6 +141,7 @@ impl Sources {
             if let Some(entries) = pack::get_entries(store, mark.position.pack(self.pack_entries)).await?.filter(has_it)
             {
                 *self.last_pack.lock() = Arc::new(entries.clone());
+                *self.last_pack_took.lock() = began.elapsed();
                 return Ok(Some(entries));
             }
             in_slot(mark.position.plus(1)).await
@@ -122,11 +151,13 @@ impl Sources {
 
     /// The entries from `first` up to `last`, which is in the same era.
     pub async fn run(&self, first: Position, last: Mark) -> Result<Vec<Arc<Entry>>, Hole> {
-        let mut walk = Walk::down_from(last, &[]);
-        while walk.next.is_some_and(|next| next.position >= first) {
-            walk.step(self, first).await?;
-        }
-        Ok(walk.oldest_first())
+        Walk::down_from(last, &[]).down_to(self, first).await
+    }
+
+    /// The same, for a caller that copies the pack. That may be large, and its link narrow.
+    pub async fn run_to_copy(&self, first: Position, last: Mark) -> Result<Vec<Arc<Entry>>, Hole> {
+        let hedge = (HEDGE_AFTER_PACKS * *self.last_pack_took.lock()).clamp(HEDGE_AFTER, CALL_MAX / 2);
+        Walk { waits: Waits { hedge, patience: CALL_MAX }, ..Walk::down_from(last, &[]) }.down_to(self, first).await
     }
 
     /// The state of the pack that ends in this entry.
@@ -172,28 +203,6 @@ impl Sources {
         }
         Ok(Index::of(&self.run(first, last).await?))
     }
-
-    /// Whether this entry is on the chain.
-    pub async fn is_on(&self, chain: &Chain, mark: Mark) -> Result<bool, Hole> {
-        if let Some(is_on) = chain.has(mark) {
-            return Ok(is_on);
-        }
-        Ok(self.mark_at(chain, mark.position, None).await? == Some(mark))
-    }
-
-    /// The chain's entry at this position. The search begins at the pack that ends in `above`, if that is nearer.
-    pub async fn mark_at(&self, chain: &Chain, position: Position, above: Option<Mark>) -> Result<Option<Mark>, Hole> {
-        if !chain.passes(position) || chain.base_mark().is_none_or(|base| base.position < position) {
-            return Ok(chain.slot_at(position).map(|slot| slot.entry.mark));
-        }
-        let ends = chain.tip.closed.iter().copied().chain(chain.base_mark()).chain(above);
-        let mut next = ends.filter(|end| end.position >= position).min();
-        while let Some(last) = next.filter(|last| last.position > position) {
-            let index = self.index_ending_in(last).await?;
-            next = index.mark_at(position).or(index.parent);
-        }
-        Ok(next)
-    }
 }
 
 /// Follows the parents' hashes down from one entry.
@@ -204,19 +213,27 @@ struct Walk {
     /// Entries that have been read, and may be on the way.
     read: BTreeMap<Mark, Arc<Entry>>,
     asked_ahead: BTreeSet<Position>,
+    waits: Waits,
 }
 
 impl Walk {
     fn down_from(head: Mark, read: &[Arc<Entry>]) -> Walk {
         let read = read.iter().map(|entry| (entry.mark, entry.clone())).collect();
-        Walk { next: Some(head), entries: Vec::new(), read, asked_ahead: BTreeSet::new() }
+        Walk { next: Some(head), entries: Vec::new(), read, asked_ahead: BTreeSet::new(), waits: USUAL }
+    }
+
+    async fn down_to(mut self, sources: &Sources, first: Position) -> Result<Vec<Arc<Entry>>, Hole> {
+        while self.next.is_some_and(|next| next.position >= first) {
+            self.step(sources, first).await?;
+        }
+        Ok(self.oldest_first())
     }
 
     /// Adds the next entry. The walk is not expected to go below `floor`.
     async fn step(&mut self, sources: &Sources, floor: Position) -> Result<(), Hole> {
         let mark = self.next.expect("the walk has not ended");
         if !self.read.contains_key(&mark) {
-            let around = sources.around(mark).await?;
+            let around = sources.around(mark, self.waits).await?;
             let is_loose = around.len() <= 2;
             self.read.extend(around.into_iter().map(|entry| (entry.mark, entry)));
             if is_loose && self.entries.len() >= 4 {

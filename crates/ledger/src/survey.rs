@@ -157,7 +157,7 @@ impl Survey {
             Vec::from_iter(copies.only(mirrors.keys().copied().collect()).mirrors.iter().map(MirrorLink::store));
         stores.extend(archive.is_ok().then(|| copies.archive.clone()));
         let archive = archive.map_err(|error| error.of(ARCHIVE));
-        Survey { archive, mirrors, silent, sources: Sources::new(stores, copies.pack_entries) }
+        Survey { archive, mirrors, silent, sources: log.reader.sources.among(stores) }
     }
 
     /// A survey of the one mirror among `copies`.

@@ -1,6 +1,5 @@
 //! Keeps one copy whole. Each coordinator tends its own mirror, and the leader tends the archive.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,12 +12,12 @@ use tutti_store::{BODIES, Fault, Page, Store};
 use crate::chain::Chain;
 use crate::copies::ARCHIVE;
 use crate::copying::{Check, Copying, Filled};
-
 use crate::error::{Error, Result};
 use crate::label::{self, replace};
-use crate::layout::{self, LABEL, PACKS, Part, Position};
+use crate::layout::{self, LABEL, PACKED, Position};
 use crate::node::Node;
 use crate::object::{self, Stored};
+use crate::older::Round;
 use crate::survey::is_misnamed;
 use crate::waiting::{PATIENCE, Signal, thrice, within};
 
@@ -149,39 +148,43 @@ impl Tender {
     async fn keep_older(&self) {
         // The last restore since which the copy's packs have been compared by their hashes.
         let (periods, mut compared) = (self.node.options.periods, 0);
-        loop {
+        // A pass over many packs outlasts many a process, so each begins at another place.
+        for turn in self.node.options.nonce / 2.. {
             // Whatever a start or a takeover has to read goes first.
             self.node.log.until(|_| true).await;
             sleep(periods.probe).await;
             self.node.log.reader.cache.until_idle().await;
-            let is_behind = self.has_fallen_behind.change(std::mem::take);
+            let (is_behind, began) = (self.has_fallen_behind.change(std::mem::take), Instant::now());
             let chain = self.node.log.until(|_| true).await;
-            let mut result = self.copy_older(&chain).await;
-            if result.is_ok() && (is_behind || compared != chain.label().era) {
-                result = self.copying(&chain).replace_rival_packs().await;
+            let compares_hashes = is_behind || compared != chain.label().era;
+            let round = Round { turn, compares_hashes, deletes_states: self.node.halt().is_none() };
+            let result = self.copy_older(&chain, round).await;
+            if compares_hashes {
                 compared = if result.is_ok() { chain.label().era } else { 0 };
             }
             self.report(if self.is_archive { "archive's packs" } else { "mirror's packs" }, &result);
-            let pause = if result.is_ok() { periods.tend_packs } else { periods.tend };
-            let _ = timeout(pause, self.has_fallen_behind.until(|&is| is)).await;
+            let pause = match result {
+                Ok(()) => periods.tend_packs,
+                // While no copy has some pack, each round looks at all the others.
+                Err(Error::Refused(_)) => (10 * began.elapsed()).min(periods.tend_packs).max(periods.tend),
+                Err(_) => periods.tend,
+            };
+            tokio::select! {
+                biased;
+                () = sleep(pause) => {}
+                () = self.has_fallen_behind.until(|&is| is) => {}
+                _ = self.node.log.until(|later| later.label() != chain.label()) => {}
+            }
         }
     }
 
-    async fn copy_older(&self, chain: &Chain) -> Result<()> {
+    async fn copy_older(&self, chain: &Chain, round: Round) -> Result<()> {
         let copying = self.copying(chain);
-
         copying.heading().await?;
         copying.last_pack(Check::Contents).await?;
         let filled = copying.entries(&layout::loose(&*copying.target).await?, Check::Contents, |_| false).await?;
         self.is_forked.change(|is_forked| *is_forked |= filled == Filled::Forked);
-        let older = copying.older_packs(Check::Names).await.flatten().and(copying.closed_ends().await);
-        if chain.base.is_none() || self.node.halt().is_some() {
-            return older;
-        }
-        let listed = BTreeSet::from_iter(copying.target.list(PACKS).await?);
-        let old = Vec::from_iter(copying.packs_newest_first().skip(2));
-        copying.delete(old.iter().map(|first| first.part(Part::State)).filter(|name| listed.contains(name))).await?;
-        older
+        copying.keep_packs(round).await.flatten().and(copying.closed_ends().await)
     }
 
     async fn keep_sweeping(&self) {
@@ -216,7 +219,7 @@ impl Tender {
     /// Reads one object in each period, from the bodies and from the packs in turn, and mends it if it is damaged.
     async fn keep_scrubbing(&self) {
         let periods = self.node.options.periods;
-        let (mut last_body, mut packs, mut listed_at) = (String::new(), Vec::<String>::new(), None::<Instant>);
+        let (mut last_body, mut packs, mut begun_at) = (String::new(), None, None::<Instant>);
         for turn in 0u64.. {
             sleep(periods.scrub).await;
             let chain = self.node.log.until(|_| true).await;
@@ -225,15 +228,8 @@ impl Tender {
             if turn % 2 == 0 && chain.state().waiting().next().is_some() {
                 bodies = copying.target.list(BODIES).await.unwrap_or_default();
             }
-            if packs.is_empty()
-                && listed_at.is_none_or(|at| at.elapsed() > periods.tend_packs)
-                && chain.base.is_some()
-                && let Ok(listed) = copying.target.list(PACKS).await
-            {
-                (packs, listed_at) = (listed, Some(Instant::now()));
-                // A pass over many packs outlasts many a process, so each begins at another place.
-                let start = (self.node.options.nonce % packs.len().max(1) as u64) as usize;
-                packs.rotate_left(start);
+            if packs.is_none() && begun_at.is_none_or(|at| at.elapsed() > periods.tend_packs) && chain.base.is_some() {
+                (packs, begun_at) = (Some(copying.runs().objects(self.node.options.nonce)), Some(Instant::now()));
             }
             // A failure leaves the object for the next pass.
             let _ = match bodies.iter().find(|name| **name > last_body).or(bodies.first()) {
@@ -241,10 +237,13 @@ impl Tender {
                     last_body.clone_from(name);
                     scrub_body(&copying, name).await
                 }
-                None => match packs.pop() {
+                None => match packs.as_mut().and_then(Iterator::next) {
                     // That pass then begins as soon as this one ends.
-                    Some(name) => thrice(|| self.scrub_pack(&copying, &name)).await.inspect_err(|_| listed_at = None),
-                    None => self.scrub_slot(&copying, turn).await,
+                    Some(name) => thrice(|| self.scrub_pack(&copying, &name)).await.inspect_err(|_| begun_at = None),
+                    None => {
+                        packs = None;
+                        self.scrub_slot(&copying, turn).await
+                    }
                 },
             };
         }
@@ -304,7 +303,7 @@ impl Store for Mending {
 
     async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
         self.store.put(name, bytes).await?;
-        if name != LABEL {
+        if name != LABEL && name != PACKED {
             let warning = format!("{} had a damaged or wrong object, which has been mended; test its disk", self.name);
             self.node.warn_for_a_day(self.name, warning);
         }

@@ -27,7 +27,7 @@ const PAGE_IDS: u64 = 256;
 /// What all views of one ledger share.
 pub struct Reader {
     pub sources: Arc<Sources>,
-    pub cache: Cache,
+    pub cache: Arc<Cache>,
     /// The latest chain that is known to be confirmed.
     pub latest: Signal<Option<Arc<Chain>>>,
 }
@@ -171,7 +171,8 @@ impl View {
 
     /// A view for a command.
     pub(crate) fn offline(chain: Arc<Chain>, sources: Arc<Sources>, cache: Option<PathBuf>) -> View {
-        View { chain, reader: Arc::new(Reader { sources, cache: Cache::new(cache), latest: Signal::default() }) }
+        let cache = Arc::new(Cache::new(cache));
+        View { chain, reader: Arc::new(Reader { sources, cache, latest: Signal::default() }) }
     }
 }
 

@@ -11,6 +11,9 @@ use tutti_store::Fault;
 /// How long a call to a copy may take before the copy counts as down, unless the caller has a limit of its own.
 pub const PATIENCE: Duration = Duration::from_secs(10);
 
+/// The same for a call that copies, which nobody waits for.
+pub const CALL_MAX: Duration = Duration::from_secs(60);
+
 /// The pause before a failed call is repeated.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
 

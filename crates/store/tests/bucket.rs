@@ -105,3 +105,18 @@ async fn a_listing_is_timed_by_its_silences_and_not_by_its_length() {
     assert_eq!(bucket.list_within("packs/", 2 * pause).await.unwrap().len(), 10);
     assert_eq!(bucket.list_within("packs/", pause / 2).await, Err(Fault::silent_for(pause / 2)));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_look_up_of_some_names_reads_few_others() {
+    let pause = Duration::from_secs(1);
+    let slow =
+        ThrottledStore::new(InMemory::new(), ThrottleConfig { wait_list_per_entry: pause, ..Default::default() });
+    let bucket = Bucket::new(Arc::new(slow), "".into());
+    let names = Vec::from_iter((0..10_000).map(|number| format!("packs/{number:05}.index")));
+    for name in &names {
+        bucket.put(name, Bytes::new()).await.unwrap();
+    }
+    let began = tokio::time::Instant::now();
+    assert_eq!(bucket.has_each(&names[5_000..5_100], 2 * pause).await.unwrap(), [true; 100]);
+    assert!(began.elapsed() < 110 * pause);
+}

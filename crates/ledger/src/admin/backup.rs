@@ -1,15 +1,17 @@
 //! A backup is one more copy, which ends at an attested entry and names that entry.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::slice;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::time::sleep;
+use futures::future::try_join_all;
+use tokio::time::{Instant, sleep};
 use tutti_store::{Memory, Store};
 
 use super::reach::{attested, identify, label};
+use super::sifted::Sifted;
 use crate::abandoned::backup_end;
 use crate::body;
 use crate::chain::Chain;
@@ -17,15 +19,18 @@ use crate::copies::{ARCHIVE, Copies};
 use crate::copying::{Bounded, Check, Copying, Filled};
 use crate::entry::Mark;
 use crate::error::{Error, Result};
+use crate::indexes::Indexes;
 use crate::label::Labelled;
 use crate::layout::{self, BACKUP_END, BACKUP_RENEWED, LABEL, MIRROR_NUMBER, Position};
 use crate::log::Log;
 use crate::object::{self, encode};
+use crate::older::Round;
 use crate::pack::Pack;
 use crate::quorum::MirrorSet;
+use crate::runs::{Runs, pieces};
 use crate::survey::{Shown, Survey, is_backup};
 use crate::view::View;
-use crate::waiting::{PATIENCE, RETRY_PAUSE, within};
+use crate::waiting::{PATIENCE, RETRY_PAUSE, Signal, within};
 
 const BACKUP: &str = "the backup";
 const LACKS_A_BODY: &str = "the backup lacks the body of a waiting batch, which no copy could give. If the cluster was killed, \
@@ -37,14 +42,17 @@ const LOOKS_MAX: usize = 10;
 /// How often it begins again because a batch that it was copying has been published.
 const ROUNDS_MAX: usize = 100;
 const ROUNDS_PER_ENTRIES: usize = 4;
+/// A backup that follows the ledger reads so many of its old packs in each period.
+const PACKS_IN_A_PERIOD: u64 = 8;
 
 /// Brings `out` up to the ledger's last attested entry, and reads all that `out` had before.
 pub async fn backup(copies: &Copies, out: Arc<dyn Store>) -> Result<View> {
     let copies = copies.of_ledger(identify(copies).await?.ledger);
-    advance(&copies, &Log::new(copies.sources(), None), &out, &mut None).await
+    advance(&copies, &Log::new(copies.sources(), None), &out, &mut None, Check::Contents).await
 }
 
-/// Keeps `out` up with the ledger, and tells the result of each round.
+/// Keeps `out` up with the ledger, and tells the result of each round. Beside that, it reads the packs that `out` had before, a
+/// few in each period.
 pub async fn follow(
     copies: &Copies,
     out: Arc<dyn Store>,
@@ -58,16 +66,76 @@ pub async fn follow(
         }
         sleep(every).await;
     };
-    let (log, mut whole_at) = (Log::new(copies.sources(), None), None);
-    loop {
-        told(advance(&copies, &log, &out, &mut whole_at).await.as_ref());
-        sleep(every).await;
+    let (log, mut whole_at, (latest, damage)) = (Log::new(copies.sources(), None), None, Default::default());
+    let (latest, damage): (&Signal<Option<View>>, &Signal<Option<Error>>) = (&latest, &damage);
+    let rounds = async {
+        loop {
+            let result = advance(&copies, &log, &out, &mut whole_at, Check::Names).await;
+            latest.change(|latest| *latest = result.clone().ok().or(latest.take()));
+            told(result.and_then(|view| damage.get().map_or(Ok(view), Err)).as_ref());
+            sleep(every).await;
+        }
+    };
+    futures::join!(rounds, read_old_packs(&out, every, latest, damage)).0
+}
+
+/// Reads each pack that the backup has after its first round, and mends it. `damage` is set while that fails for any pack.
+async fn read_old_packs(
+    out: &Arc<dyn Store>,
+    every: Duration,
+    latest: &Signal<Option<View>>,
+    damage: &Signal<Option<Error>>,
+) {
+    let read = async |numbers| {
+        let (view, began) = (latest.find(Clone::clone).await, Instant::now());
+        let copying = Copying::new(&view.chain, &view.reader.sources, Sifted::of(out.clone(), |it| !it.was_mended));
+        let result = async {
+            crate::label::get(&*copying.target).await?.of(copying.label.ledger)?;
+            copying.copy_runs(numbers, Check::Names).await
+        };
+        let result = result.await.map_err(|error| error.of(BACKUP));
+        // The rounds keep at least half of a narrow link.
+        sleep(every.max(began.elapsed())).await;
+        result
+    };
+    let view = latest.find(Clone::clone).await;
+    let count = Runs::of(&view.chain, view.reader.sources.pack_entries).count();
+    // A pass over many packs outlasts many a process, so each begins at another place.
+    let start = u64::from_le_bytes(*view.chain.head().hash.first_chunk().expect("a hash is longer")) % count.max(1);
+    let mut unread = pieces(start..count, PACKS_IN_A_PERIOD).chain(pieces(0..start, PACKS_IN_A_PERIOD)).peekable();
+    let mut lost = VecDeque::new();
+    while unread.peek().is_some() || !lost.is_empty() {
+        for numbers in lost.pop_front().into_iter().chain(unread.next()) {
+            let result = loop {
+                match read(numbers.clone()).await {
+                    Ok(result) => break result,
+                    Err(error) => damage.set(Some(error)),
+                }
+            };
+            match result {
+                Ok(()) => damage.change(|damage| drop(damage.take_if(|_| lost.is_empty()))),
+                Err(error) => {
+                    lost.push_back(numbers);
+                    damage.set(Some(not_whole(error)));
+                }
+            }
+        }
     }
 }
 
+fn not_whole(lost: Error) -> Error {
+    Error::Refused(format!("the backup is not whole, since {lost}"))
+}
+
 /// Succeeds only if `out` is whole, and the copies have just shown that it lacks no confirmed change. `whole_at` is where
-/// it ended when that last held.
-async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, whole_at: &mut Option<Mark>) -> Result<View> {
+/// it ended when that last held. `old_packs` says how the packs that `out` had before are checked.
+async fn advance(
+    copies: &Copies,
+    log: &Log,
+    out: &Arc<dyn Store>,
+    whole_at: &mut Option<Mark>,
+    old_packs: Check,
+) -> Result<View> {
     let out: Arc<dyn Store> = Arc::new(Bounded(out.clone()));
     // The backup's end is read first, since another backup to the same place may be moving it.
     let end = backup_end(&*out).await.map_err(|fault| Error::from(fault).of(BACKUP))?;
@@ -79,7 +147,8 @@ async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, whole_at: &mu
         refuse_own_copy(copies, &*out).await.map_err(|error| error.of(BACKUP))?;
     }
     // A place that has lost its label has been emptied, whatever was written there afterwards.
-    if refuse_stranger(&survey, &chain, &*out, end).await.map_err(|error| error.of(BACKUP))? {
+    let was_empty = refuse_stranger(&survey, &chain, &*out, end).await.map_err(|error| error.of(BACKUP))?;
+    if was_empty {
         *whole_at = None;
     }
     if !is_claimed {
@@ -111,14 +180,18 @@ async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, whole_at: &mu
         }
         (survey, chain) = (later_survey, later);
     }
-    let copying = Copying::new(&chain, &survey.sources, out);
-    let packs = copy(&copying, check, end.min(*whole_at)).await.map_err(|error| error.of(BACKUP))?;
+    let copying = Copying::new(&chain, &survey.sources, out.clone());
+    let mut packs = copy(&copying, check, end.min(*whole_at)).await.map_err(|error| error.of(BACKUP))?;
     // The bodies of the earlier end have gone, and may have made room.
     if bodies.is_err() {
         bodies = copying.more_bodies(check, &mut copied).await;
     }
+    if old_packs == Check::Contents && !(was_empty && end.is_none()) {
+        let sifting = Copying::new(&chain, &survey.sources, Sifted::of(out, |it| !it.was_mended));
+        packs = sifting.older_packs(Check::Names).await.map_err(|error| error.of(BACKUP))?;
+    }
     copying.heading().await.map_err(|error| error.of(BACKUP))?;
-    packs.map_err(|lost| Error::Refused(format!("the backup is not whole, since {lost}")))?;
+    packs.map_err(not_whole)?;
     bodies.map_err(|error| match error {
         Error::BodyLost { .. } => Error::Refused(LACKS_A_BODY.into()),
         error => error.of(BACKUP),
@@ -131,7 +204,8 @@ async fn advance(copies: &Copies, log: &Log, out: &Arc<dyn Store>, whole_at: &mu
 async fn copy_entries(copying: &Copying<'_>, check: Check, end: Option<Mark>) -> Result<Result<()>> {
     copying.last_pack(check).await?;
     let may_lack_more = check == Check::Contents || end < copying.chain.base_mark();
-    let packs = if may_lack_more { copying.older_packs(check).await? } else { Ok(()) };
+    let round = Round { turn: copying.runs().count(), compares_hashes: false, deletes_states: false };
+    let packs = if may_lack_more { copying.keep_packs(round).await? } else { Ok(()) };
     if copying.entries(&layout::loose(&*copying.target).await?, check, |_| false).await? == Filled::Forked {
         return Err(off_the_chain());
     }
@@ -299,9 +373,10 @@ async fn check_once(backup: Arc<dyn Store>) -> Result<View> {
         Some(end) => sources.trace(end, &[], &[]).await?,
         None => attested(&copies, &Log::new(sources.clone(), None)).await?.1,
     };
-    let mut next = chain.base_mark();
-    while let Some(last) = next {
-        next = sources.run(last.position.pack(copies.pack_entries), last).await?[0].parent;
+    let mut indexes = Indexes::new(&sources, chain.base_mark(), Position::default());
+    while !indexes.has_ended() {
+        let batch = indexes.batch(|_| true).await?;
+        try_join_all(batch.iter().map(|(index, last)| sources.run_to_copy(index.first, *last))).await?;
     }
     for (queue, id, body) in chain.state().waiting() {
         let lacking = |_| Error::Refused(format!("the backup lacks the body of batch {id} of `{queue}`"));

@@ -1,24 +1,19 @@
 //! Finds the damage in a copy by reading all of it, and mends that at once. A coordinator's scrub takes days over an aged ledger.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use async_trait::async_trait;
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use tutti_records::digest;
 use tutti_store::{Fault, Store};
 
 use super::reach::{attested, for_writing};
+use super::sifted::Sifted;
 use crate::copies::{ARCHIVE, Copies, mirror_name};
-use crate::copying::{Bounded, Check, Copying};
+use crate::copying::{Check, Copying};
 use crate::error::{Error, Result};
-use crate::layout::{CHAIN, Position, SET_ASIDE};
+use crate::layout::{Position, SET_ASIDE};
 use crate::log::Log;
-use crate::object::{self, Opened, Stored};
 use crate::quorum::MIRRORS_MAX;
-
-const READS_AT_ONCE: usize = 32;
 
 /// Gives the archive, and each mirror, all that it lacks or has damaged. A copy that fails holds up no other.
 pub async fn mend(copies: &Copies) -> Result<()> {
@@ -27,7 +22,7 @@ pub async fn mend(copies: &Copies) -> Result<()> {
     let (log, mut result) = (Log::new(copies.sources(), None), Ok(()));
     for (name, store) in [(ARCHIVE.into(), copies.archive.clone())].into_iter().chain(mirrors) {
         let mending = async {
-            let target = Arc::new(Sifted::of(store, |it| !it.was_mended).await?);
+            let target = Sifted::of(store, |it| !it.was_mended);
             let (survey, chain) = attested(&copies, &log).await?;
             survey.refuse_backup()?;
             let copying = Copying::new(&chain, &survey.sources, target);
@@ -35,7 +30,7 @@ pub async fn mend(copies: &Copies) -> Result<()> {
             rewrite_set_aside(&*copying.target).await?;
             copying.last_pack(Check::Contents).await?;
             let bodies = copying.everything(Check::Names).await?;
-            copying.replace_rival_packs().await?;
+            copying.replace_rival_packs(0).await?;
             if bodies.is_err() {
                 require_bodies(&copying, &copies, &log).await?;
             }
@@ -83,57 +78,4 @@ async fn rewrite_set_aside(store: &dyn Store) -> Result<(), Fault> {
         }
     }
     Ok(())
-}
-
-/// A copy that does not list its damaged objects. Whatever goes by a listing then takes those for missing.
-pub struct Sifted {
-    store: Bounded,
-    damaged: BTreeSet<String>,
-}
-
-impl Sifted {
-    /// Reads every object. One that can be read still counts as damaged unless it `passes`.
-    pub async fn of(store: Arc<dyn Store>, passes: fn(&Opened) -> bool) -> Result<Sifted, Fault> {
-        let store = Bounded(store);
-        let mut names = store.list(CHAIN).await?;
-        names.retain(|name| !name.starts_with(SET_ASIDE));
-        let reads = stream::iter(names).map(|name| async {
-            let is_sound = match object::get(&store, &name).await? {
-                Stored::Absent => true,
-                Stored::Damaged => false,
-                Stored::Readable(opened) => passes(&opened),
-            };
-            Ok::<_, Fault>((!is_sound).then_some(name))
-        });
-        let damaged =
-            reads.buffer_unordered(READS_AT_ONCE).try_filter_map(|name| async { Ok(name) }).try_collect().await?;
-        Ok(Sifted { store, damaged })
-    }
-
-    pub fn has_damage(&self) -> bool {
-        !self.damaged.is_empty()
-    }
-}
-
-#[async_trait]
-impl Store for Sifted {
-    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Fault> {
-        self.store.create(name, bytes).await
-    }
-
-    async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
-        self.store.put(name, bytes).await
-    }
-
-    async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault> {
-        self.store.get(name).await
-    }
-
-    async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
-        Ok(self.store.list(prefix).await?.into_iter().filter(|name| !self.damaged.contains(name)).collect())
-    }
-
-    async fn delete(&self, name: &str) -> Result<(), Fault> {
-        self.store.delete(name).await
-    }
 }

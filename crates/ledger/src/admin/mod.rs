@@ -8,6 +8,7 @@ mod reading;
 mod repair;
 mod restore;
 mod salvage;
+mod sifted;
 mod status;
 mod strict;
 

@@ -15,6 +15,7 @@ use crate::copies::{ARCHIVE, Copies, mirror_name};
 use crate::entry::{Entry, Mark, Slot};
 use crate::error::{Error, Result};
 use crate::evidence::{self, Evidence};
+use crate::holdings::Search;
 use crate::indexes::Indexes;
 use crate::label::{self, Label};
 use crate::layout::{self, MIRROR_NUMBER, Position};
@@ -95,18 +96,19 @@ impl Gathered {
         copies: &Copies,
     ) -> Result<Vec<Mark>> {
         let store = Strict::unless_lost(copies, name.clone(), store);
+        let search = Search { pack_entries: copies.pack_entries, beyond: None };
         let read = async {
             let label = match label::get(&*store).await?.label() {
                 Some(label) => Some(label),
                 None => label::owner_of_entries(&*store).await?.map(|ledger| Label { ledger, era: 0 }),
             };
             let (markers, evidence) = (layout::markers(&*store).await?, evidence::read(&*store).await?);
-            Ok::<_, Error>((label, markers, evidence, self.pool.add(&store, mirror, |_| true).await?))
+            Ok::<_, Error>((label, markers, evidence, self.pool.add(&store, mirror, |_| true, search).await?))
         };
         let (label, markers, evidence, held) = read.await.map_err(|error| error.of(&name))?;
         let marks = self.pool.entries.keys().chain(&self.pool.vouched).chain(evidence.iter().map(|it| &it.mark));
         let positions = marks.map(|mark| mark.position);
-        let eras = positions.chain(self.pool.packs.keys().copied()).map(|position| position.era);
+        let eras = positions.chain(self.pool.packs.newest()).map(|position| position.era);
         self.era = eras.chain(markers).chain(label.map(|it| it.era)).fold(self.era, u64::max);
         self.labels.extend(label.map(|label| (name.clone(), label)));
         self.ends.push((name, held.last().map(|mark| mark.position)));
@@ -196,10 +198,14 @@ impl Reading {
     async fn longest(&self, range: Range<Position>, at: Option<&str>, is_proving: bool) -> Result<Option<Candidate>> {
         let (pool, pack_entries) = (&self.all.pool, self.copies.pack_entries);
         let read = Vec::from_iter(pool.entries.values().cloned());
-        let pack_ends = pool.packs.keys().map(|first| first.plus(pack_entries - 1));
-        let positions = BTreeSet::from_iter(pool.entries.keys().map(|mark| mark.position).chain(pack_ends));
+        let before = |end: Position| {
+            let pack_ends = pool.packs.newest_first(end).map(|first| first.plus(pack_entries - 1));
+            let slot = pool.entries.range(..Mark { position: end, hash: [0; 32] }).next_back();
+            pack_ends.take(2).find(|&it| it < end).max(slot.map(|(mark, _)| mark.position))
+        };
+        let positions = std::iter::successors(before(range.end), |&position| before(position));
         let (mut holes, mut lost_packs, mut undecided) = (BTreeSet::new(), Vec::new(), None);
-        for position in positions.into_iter().rev().filter(|position| range.contains(position)) {
+        for position in positions.take_while(|position| range.contains(position)) {
             let mut marks = Vec::from_iter(self.marks_at(position));
             let mut packed = None;
             if position.ends_a_pack(pack_entries) {
@@ -305,7 +311,8 @@ impl Reading {
     fn is_idle_since(&self, era: u64) -> bool {
         let is_idle = |edit: &Edit| matches!(edit, Edit::Note | Edit::Gap(_));
         let mut since = self.all.pool.entries.values().filter(|entry| entry.position().era >= era);
-        self.all.pool.packs.keys().all(|first| first.era < era) && since.all(|entry| entry.edits().iter().all(is_idle))
+        self.all.pool.packs.newest().is_none_or(|first| first.era < era)
+            && since.all(|entry| entry.edits().iter().all(is_idle))
     }
 
     async fn refuse_conflict(&self, chain: &Chain) -> Result<()> {

@@ -90,7 +90,7 @@ async fn fill_mirrors(takeover: &Takeover<'_>) -> Result<BTreeMap<u8, Error>> {
             }
             let copying = Copying::new(&chain, &survey.sources, link.store());
             let _bodies = copying.everything(Check::Names).await?;
-            copying.replace_rival_packs().await?;
+            copying.replace_rival_packs(0).await?;
             copying.surviving_bodies().await
         };
         failures.extend(fill.await.err().map(|error| (link.number, error)));

@@ -11,6 +11,7 @@ use crate::copies::{ARCHIVE, Copies};
 use crate::copying::{Bounded, Check};
 use crate::error::{Error, Result};
 use crate::evidence;
+use crate::holdings::Search;
 use crate::log::Log;
 
 const TWO_HISTORIES: &str = "there are two histories: --from comes from a restore that this ledger does not know. All its ids have \
@@ -31,7 +32,8 @@ pub async fn add_abandoned(copies: &Copies, from: Vec<Arc<dyn Store>>) -> Result
         let label = label.ok_or_else(|| Error::Refused("--from is no backup of this ledger".into()))?;
         // It may be a mirror's disk, whose last entry clients may have heard of.
         let (backup, mut pool): (Arc<dyn Store>, _) = (Arc::new(Bounded(backup)), Pool::default());
-        pool.add(&backup, Some(0), |_| true).await.map_err(|fault| Error::from(fault).of("--from"))?;
+        let search = Search { pack_entries: copies.pack_entries, beyond: None };
+        pool.add(&backup, Some(0), |_| true, search).await.map_err(|fault| Error::from(fault).of("--from"))?;
         let abandoned = pool.abandoned(&chain, &survey.sources, chain.label().era, Check::Contents).await?;
         count += abandoned.save(&chain, &copies).await.map_err(|fault| Error::from(fault).of(ARCHIVE))?;
         let off_chain = pool.abandoned(&chain, &survey.sources, u64::MAX, Check::Contents).await?;

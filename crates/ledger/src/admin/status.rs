@@ -9,14 +9,15 @@ use tokio::time::sleep;
 use tutti_records::BatchId;
 use tutti_store::{BODIES, Store};
 
-use super::damage::Sifted;
 use super::reach::{identify, label};
+use super::sifted::Sifted;
 use crate::abandoned::Pool;
 use crate::body::Seal;
 use crate::chain::Chain;
 use crate::copies::{ARCHIVE, Copies, mirror_name};
 use crate::copying::{Bounded, Check, Copying};
 use crate::error::{Error, Result};
+use crate::holdings::Search;
 use crate::label::Label;
 use crate::layout::{self, Position};
 use crate::log::Log;
@@ -53,7 +54,8 @@ pub struct CopyStatus {
     pub problem: Option<String>,
 }
 
-/// Reads the end of each copy, and only the names of the rest. It writes nothing.
+/// Reads the end of each copy, and only the names of the rest. It takes a copy's word for the old packs that it has been found to
+/// have, and so costs the same at any age. It writes nothing.
 pub async fn status(copies: &Copies) -> Result<Status> {
     status_by(copies, Check::Names).await
 }
@@ -119,19 +121,16 @@ async fn status_by(copies: &Copies, check: Check) -> Result<Status> {
                 (Ok(_), Some(chain)) => {
                     let copying = |store| Copying::new(chain, &survey.sources, store);
                     let problem = async {
-                        let lacking = lack(copies, copying(store.clone())).await?;
+                        let lacking = lack(copies, copying(store.clone()), check).await?;
                         if lacking.is_some() || check == Check::Names {
                             return Ok(lacking);
                         }
-                        if let Some((index, _)) = copying(store.clone()).rival_packs().await?.first() {
-                            let first = index.first;
+                        if let Some(first) = copying(store.clone()).rival_pack().await? {
                             return Ok(Some(format!("it has another history's pack {first}. Run `tutti ledger mend`")));
                         }
-                        let sifted = Sifted::of(store, |_| true).await?;
-                        if !sifted.has_damage() {
-                            return Ok(None);
-                        }
-                        let lacking = lack(copies, copying(Arc::new(sifted))).await?;
+                        let sifted = Sifted::of(store, |_| true);
+                        let lacking =
+                            lack(copies, copying(sifted.clone()), check).await?.filter(|_| sifted.has_met_damage());
                         Ok(lacking.map(|what| format!("it has damaged objects, so {what}. Run `tutti ledger mend`")))
                     };
                     problem.await.unwrap_or_else(|error: Error| Some(error.to_string()))
@@ -155,7 +154,8 @@ async fn check_abandoned(copies: &Copies, survey: &Survey, log: &Log) -> Result<
     let archive = survey.archive.is_ok().then(|| (None, copies.archive.clone()));
     let (mut pool, era) = (Pool::default(), chain.label().era);
     for (mirror, store) in mirrors.map(|link| (Some(link.number), link.store())).chain(archive) {
-        pool.add(&(Arc::new(Bounded(store)) as Arc<dyn Store>), mirror, |position| position.era < era).await?;
+        let search = Search { pack_entries: copies.pack_entries, beyond: Some(&chain) };
+        pool.add(&(Arc::new(Bounded(store)) as Arc<dyn Store>), mirror, |position| position.era < era, search).await?;
     }
     let abandoned = pool.abandoned(&chain, &survey.sources, era, Check::Names).await?;
     log.note(abandoned.traces(&chain).await?.evidence_beyond(&chain.state().last_ids()));
@@ -163,7 +163,7 @@ async fn check_abandoned(copies: &Copies, survey: &Survey, log: &Log) -> Result<
 }
 
 /// What the copy still lacks of the chain.
-async fn lack(copies: &Copies, copying: Copying<'_>) -> Result<Option<String>> {
+async fn lack(copies: &Copies, copying: Copying<'_>, check: Check) -> Result<Option<String>> {
     let (chain, target, pack_entries): (&Chain, &dyn Store, _) =
         (copying.chain, &*copying.target, copying.sources.pack_entries);
     let loose = layout::loose(target).await?;
@@ -177,7 +177,8 @@ async fn lack(copies: &Copies, copying: Copying<'_>) -> Result<Option<String>> {
             return Ok(Some(format!("it still lacks the entry {}", mark.position)));
         }
     }
-    if let Some(first) = copying.oldest_lacking().await? {
+    let known = if check == Check::Names { copying.known_runs().await? } else { 0 };
+    if let Some(first) = copying.oldest_lacking(known).await? {
         return Ok(Some(format!("it still lacks old entries, from {first} on")));
     }
     let listed = BTreeSet::from_iter(target.list(BODIES).await?);

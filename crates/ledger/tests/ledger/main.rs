@@ -1,5 +1,6 @@
 //! Scripted faults against the real log, over stores in memory and on a virtual clock.
 
+mod aged;
 mod backups;
 mod bodies;
 mod damage;

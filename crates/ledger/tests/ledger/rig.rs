@@ -12,7 +12,7 @@ use tokio::time::{sleep, timeout};
 pub use tutti_ledger::admin::{self, Copies, Waiting, Wishes};
 pub use tutti_ledger::{Error, Ledger, Options, Term, View};
 pub use tutti_records::*;
-pub use tutti_store::{Endpoint, Fault, Memory, Store};
+pub use tutti_store::{Endpoint, Fault, Memory, Page, Store};
 
 use crate::link::Link;
 
@@ -47,6 +47,8 @@ pub struct Disk {
     pub objects: Arc<Memory>,
     rule: Mutex<Option<Rule>>,
     pub calls: AtomicU64,
+    /// Of the objects and the names that have been read.
+    pub bytes_read: AtomicU64,
 }
 
 impl Disk {
@@ -96,6 +98,11 @@ impl Disk {
         self.edit(|objects| drop(objects.insert(name.into(), "ruined".into())));
     }
 
+    fn count(&self, names: Vec<String>) -> Vec<String> {
+        self.bytes_read.fetch_add(names.iter().map(|name| name.len() as u64).sum(), SeqCst);
+        names
+    }
+
     async fn pass(&self, kind: Kind, name: &str) -> Result<Option<Spoil>, Fault> {
         self.calls.fetch_add(1, SeqCst);
         loop {
@@ -131,12 +138,20 @@ impl Store for Disk {
 
     async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault> {
         self.pass(Kind::Read, name).await?;
-        self.objects.get(name).await
+        let object = self.objects.get(name).await?;
+        self.bytes_read.fetch_add(object.as_ref().map_or(0, Bytes::len) as u64, SeqCst);
+        Ok(object)
     }
 
     async fn list(&self, prefix: &str) -> Result<Vec<String>, Fault> {
         self.pass(Kind::Read, prefix).await?;
-        self.objects.list(prefix).await
+        Ok(self.count(self.objects.list(prefix).await?))
+    }
+
+    async fn list_page(&self, page: Page<'_>, silence_max: Duration) -> Result<Vec<String>, Fault> {
+        let passed = timeout(silence_max, self.pass(Kind::Read, "chain/packs/")).await;
+        passed.map_err(|_| Fault::silent_for(silence_max))??;
+        Ok(self.count(self.objects.list_page(page, silence_max).await?))
     }
 
     async fn delete(&self, name: &str) -> Result<(), Fault> {

@@ -71,6 +71,8 @@ pub struct Cluster {
     pub has_cancels: Cell<bool>,
     /// Whether the operator keeps every coordinator from bidding, as between a loss and its restore.
     pub is_fenced: Cell<bool>,
+    /// Between two objects that a coordinator reads in search of damage.
+    pub scrub: Cell<Duration>,
 }
 
 impl Cluster {
@@ -92,6 +94,7 @@ impl Cluster {
             is_busy: Cell::default(),
             has_cancels: Cell::default(),
             is_fenced: Cell::default(),
+            scrub: PERIODS.scrub.into(),
         });
         let copies = cluster.copies(&cluster.network.process(None), []).await;
         admin::init(&copies, LedgerId { made_ms: 1, random: 1 }, shape.mirrors, None).await.expect("a ledger is made");
@@ -124,7 +127,7 @@ impl Cluster {
             name: format!("c{number}"),
             mark: self.shape.has_mark_files.then(|| network.store(&process, Place::Apart, &self.marks)),
             mark_name: format!("mark-{number}"),
-            periods: PERIODS,
+            periods: Periods { scrub: self.scrub.get(), ..PERIODS },
             pack_entries: self.shape.pack_entries,
             is_receipt_sound: Arc::new(|_, _, _, _| true),
             nonce: self.dice().number(0..=u64::MAX),

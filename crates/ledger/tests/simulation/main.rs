@@ -6,6 +6,7 @@
 //! TRACE=1 cargo xtask ledger-seeds 17..18
 //! cargo xtask ledger-seeds 1000000..1200000
 //! RECOVERY=1 cargo xtask ledger-seeds 0..20000    # the runs of `recovery`
+//! AGED=1 cargo xtask ledger-seeds 0..2000          # runs from an aged ledger
 //! ```
 
 mod clients;
@@ -60,6 +61,17 @@ fn the_next_seeds_keep_every_promise() {
     check(250..500);
 }
 
+fn run_aged(seed: u64) -> Result<Tally, String> {
+    simulate(async || tally(&story::run_from(seed, 200).await))
+}
+
+/// A round of tending looks at only a fifth of such a ledger's packs.
+#[test]
+fn runs_from_an_aged_ledger_keep_every_promise() {
+    let (_, failures) = run_seeds(0..6, 1, 3, run_aged);
+    assert!(failures.is_empty(), "{failures:#?}");
+}
+
 #[test]
 fn recoveries_with_slips_give_no_id_twice_and_bring_every_proof_back() {
     let (sum, failures) = run_seeds(0..200, 1, 3, run_recovery);
@@ -91,7 +103,11 @@ fn chosen_seeds() {
     let (first, end) = seeds.split_once("..").expect("SEEDS is FIRST..END");
     let threads = variable("THREADS").unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     let seeds = first.parse().unwrap()..end.parse().unwrap();
-    let run = if std::env::var_os("RECOVERY").is_some() { run_recovery } else { run_seed };
+    let run = match ["RECOVERY", "AGED"].map(|name| std::env::var_os(name).is_some()) {
+        [true, _] => run_recovery,
+        [_, true] => run_aged,
+        _ => run_seed,
+    };
     let (sum, failures) = run_seeds(seeds, threads, variable("FAILURES_MAX").unwrap_or(100), run);
     println!("{sum:?}");
     assert!(failures.is_empty(), "these seeds fail: {:?}", failures.keys());

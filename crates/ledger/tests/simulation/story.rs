@@ -26,17 +26,26 @@ struct Story {
 }
 
 pub async fn run(seed: u64) -> Rc<Cluster> {
+    run_from(seed, 0).await
+}
+
+/// The same, but the faults begin only when the ledger has so many packs. The copies may go back to any time before that.
+pub async fn run_from(seed: u64, packs: u64) -> Rc<Cluster> {
     let dice = Dice::new(seed);
     let (hosts, mirrors) =
         dice.one_of([(1, 1), (1, 1), (1, 1), (3, 1), (3, 3), (3, 3), (3, 3), (3, 3), (5, 3), (5, 5)]);
     let shape = Shape {
         hosts,
         mirrors,
-        pack_entries: dice.one_of([2, 3, 4, 8, 8, 16, 32]),
+        pack_entries: if packs > 0 { dice.one_of([2, 3]) } else { dice.one_of([2, 3, 4, 8, 8, 16, 32]) },
         latency_ms_max: dice.one_of([1, 3, 8]),
         has_mark_files: dice.percent(25),
     };
     let cluster = Cluster::new(dice, shape).await;
+    if packs > 0 {
+        // A pass over all those packs must fit into the time for a recovery.
+        cluster.scrub.set(cluster.scrub.get() / 8);
+    }
     cluster.has_cancels.set(cluster.dice().percent(50));
     let mut story = Story {
         faults: Faults::new(&cluster),
@@ -47,6 +56,9 @@ pub async fn run(seed: u64) -> Rc<Cluster> {
     story.faults.keep_version();
     revive(&cluster, 100);
     until_whole(&cluster).await;
+    if packs > 0 {
+        story.age(packs * shape.pack_entries).await;
+    }
     for round in 0..cluster.dice().one_of([1, 2, 2, 3]) {
         if round > 0 && cluster.dice().percent(40) {
             story.lose_both_groups().await;
@@ -63,6 +75,17 @@ pub async fn run(seed: u64) -> Rc<Cluster> {
 }
 
 impl Story {
+    async fn age(&mut self, entries: u64) {
+        let cluster = &self.cluster.clone();
+        cluster.is_busy.set(true);
+        while cluster.referee.head().is_none_or(|head| head.mark.position.slot < entries) {
+            sleep(Duration::from_secs(2)).await;
+            self.faults.keep_version();
+        }
+        heal(cluster).await;
+        self.recover().await;
+    }
+
     /// Each round has only some kinds of faults, so that each kind is at times met alone, and at times very often.
     async fn suffer(&mut self, turn: Turn) {
         let (cluster, dice) = (&self.cluster.clone(), self.cluster.dice());

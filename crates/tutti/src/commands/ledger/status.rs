@@ -17,9 +17,9 @@ pub struct Options {
     /// Read every entry and body of this backup instead, or of any other copy. Nothing is written
     #[arg(long, value_name = "BACKUP")]
     from: Option<String>,
-    /// Compare only the names of what the copies hold, and so miss any damage
-    // Reads 4 kB less of each copy for each batch. Off, since a copy with a damaged pack then passes for whole. Turn it
-    // on to wait for a node that has been restarted: journal/one-log/checks.md.
+    /// Compare only the names of what the copies hold, and so miss any damage. Old packs that a copy was found to have are skipped
+    // Costs the same at any age, where the full check reads 4 kB of each copy for each batch. Off, since a
+    // copy with a damaged pack then passes for whole. Turn it on to wait for a node that has been restarted: journal/one-log/checks.md.
     #[arg(long, conflicts_with = "from")]
     quick: bool,
     /// Print JSON
