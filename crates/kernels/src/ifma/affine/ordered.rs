@@ -39,6 +39,12 @@ pub(super) fn pin(vector: &mut Vector) {
     *vector = unsafe { pinned(*vector) };
 }
 
+/// A word in every lane, read here and now. Zen 4 does that faster than it reads a whole vector.
+#[inline(always)]
+pub(super) fn broadcast(word: &u64) -> Vector {
+    Vector::splat(read(word))
+}
+
 /// A word in every lane, read from memory where it is used.
 macro_rules! constant {
     ($word:expr) => {

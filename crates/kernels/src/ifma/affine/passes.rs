@@ -106,7 +106,10 @@ impl<const W: usize> Passes<'_, W> {
                 let fetching = Fetching::<N, W, _MM_HINT_T1, 4, 8> { arrays, offsets };
                 if const { N > 5 } {
                     (finding_y, (storing.of::<0>(), fetching)).run(N);
-                    (Squaring::new(slot, &mut square), storing.of::<1>()).run(N);
+                    // The next stores would wait for lines that have left the first-level cache since the forward pass.
+                    let (arrays, offsets) = ([arrays[0]], &self.offsets[index + 1]);
+                    let targets = Fetching::<N, W, _MM_HINT_T0, 0, 8, 1> { arrays, offsets };
+                    (Squaring::new(slot, &mut square), (storing.of::<1>(), targets)).run(N);
                 } else {
                     // Five limbs are too few sums to keep the multipliers busy, so two products go in lockstep.
                     ((finding_y, Squaring::new(slot, &mut square)), (storing.of::<0>(), fetching)).run(N);

@@ -19,18 +19,26 @@ const TARGET: usize = 0;
 
 /// Asks for the points of the lanes from `FROM` to `TO`, as a `HINT` says. In one burst they would fill the processor's
 /// queues and stall it.
-pub(super) struct Fetching<'a, const N: usize, const W: usize, const HINT: i32, const FROM: usize, const TO: usize> {
-    /// That of the targets, and that of the sources.
-    pub arrays: [*const Point<W>; 2],
+pub(super) struct Fetching<
+    'a,
+    const N: usize,
+    const W: usize,
+    const HINT: i32,
+    const FROM: usize,
+    const TO: usize,
+    const ARRAYS: usize = 2,
+> {
+    /// That of the targets, and that of the sources if they are wanted too.
+    pub arrays: [*const Point<W>; ARRAYS],
     pub offsets: &'a Offsets,
 }
 
-impl<const N: usize, const W: usize, const HINT: i32, const FROM: usize, const TO: usize> Pieces
-    for Fetching<'_, N, W, HINT, FROM, TO>
+impl<const N: usize, const W: usize, const HINT: i32, const FROM: usize, const TO: usize, const ARRAYS: usize> Pieces
+    for Fetching<'_, N, W, HINT, FROM, TO, ARRAYS>
 {
     #[inline(always)]
     fn piece(&mut self, k: usize) {
-        each!(lane in FROM..TO => each!(half in 0..2 => if (2 * (lane - FROM) + half) * N / (2 * (TO - FROM)) == k {
+        each!(lane in FROM..TO => each!(half in 0..ARRAYS => if (2 * (lane - FROM) + half) * N / (2 * (TO - FROM)) == k {
             let point = self.arrays[half].wrapping_byte_add(read(&self.offsets[lane][half]) as usize);
             each!(line in 0..size_of::<Point<W>>().div_ceil(64) => {
                 // SAFETY: a prefetch is only a hint, at any address.

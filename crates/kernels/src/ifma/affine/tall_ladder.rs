@@ -4,7 +4,7 @@
 //! is 14 more IFMA for a pair, and 57 fewer other operations.
 
 use super::limbs::Ripple;
-use super::ordered::{constant, pin, read};
+use super::ordered::{broadcast, constant, pin, read};
 use super::pieces::Pieces;
 use crate::ifma::field::Lanes;
 use crate::ifma::modulus::{LIMB_BITS, LIMB_MASK, Modulus};
@@ -104,11 +104,11 @@ impl Division {
     /// Limb `j` of the quotient, loose, from column `j + 2`.
     #[inline(always)]
     fn limb<F: Modulus<N>, const N: usize>(&self, j: usize, column: Vector) -> Vector {
-        let (p, jump) = const { (&Lanes::<F, N>::constant(F::P), &Lanes::<F, N>::constant(F::JUMP)) };
-        let mut sum = if j == 0 { column + self.carry } else { column }.add_high(self.lowest, read(&jump.0[j]));
+        let (p, jump) = const { (&F::P, &F::JUMP) };
+        let mut sum = if j == 0 { column + self.carry } else { column }.add_high(self.lowest, broadcast(&jump[j]));
         if j + 1 < N {
-            sum = sum.add_low(self.lowest, read(&jump.0[j + 1])).add_low(self.m, read(&p.0[j + 1]));
+            sum = sum.add_low(self.lowest, broadcast(&jump[j + 1])).add_low(self.m, broadcast(&p[j + 1]));
         }
-        sum.add_high(self.m, read(&p.0[j]))
+        sum.add_high(self.m, broadcast(&p[j]))
     }
 }
