@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import re
 import shutil
 import struct
 import subprocess
@@ -13,6 +14,7 @@ from pathlib import Path
 
 # What every copy must come to have. A copy may keep or drop old states as it likes.
 SHARED = ("chain/label", "chain/eras/*", "chain/packs/*/*.index", "chain/packs/*/*.entries", "chain/bodies/**/*")
+PART = re.compile(rb"(?:\d{12}|seal)-[0-9a-f]{64}")  # How a bundle's index names a chunk or a seal.
 DISK_BYTES = 2 << 30
 SHUT_DOWN, WITHOUT_FLUSHING = 0x8004587D, 2  # EXT4_IOC_SHUTDOWN, and its flag.
 
@@ -45,7 +47,15 @@ def objects_of(copy: Path) -> set[Path]:
             latest = sorted(copy.glob("chain/log/*"), key=lambda era: (len(era.name), era.name))[-1:]
             paths = [path for pattern in SHARED for path in copy.glob(pattern)]
             paths += [path for era in latest for path in era.iterdir()]
-            return {path.relative_to(copy) for path in paths if path.is_file() and not path.name.startswith(".")}
+            files = [path for path in paths if path.is_file() and not path.name.startswith(".")]
+            return {name.relative_to(copy) for file in files for name in objects_in(file)}
+
+
+def objects_in(file: Path) -> list[Path]:
+    """A mirror keeps a body's parts in one bundle."""
+    if not file.name.endswith("-bundle"):
+        return [file]
+    return [file.with_name(part.decode()) for part in PART.findall(file.read_bytes())]
 
 
 def become_level(copies: list[Path]) -> Callable[[], set[Path]]:

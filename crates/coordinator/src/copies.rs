@@ -66,7 +66,7 @@ pub(crate) fn open_ledger(options: &Options, tls: &Tls, partials: Arc<Partials>)
         is_receipt_sound: Arc::new(crate::outcome::is_receipt_sound),
         ..Default::default()
     };
-    let disk = tutti_ledger::watch_chunks(Arc::new(Folder::new(data_dir)), move |chunk| partials.add(chunk));
+    let disk = tutti_ledger::watch_chunks(Arc::new(Folder::of_mirror(data_dir)), move |chunk| partials.add(chunk));
     let ledger = Ledger::open(archive, disk, others, options);
     tokio::spawn(fence_earlier_mark(ledger.confirmed(), earlier_ids, data_dir.clone()));
     Ok(ledger)

@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use futures::try_join;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt, try_join};
 use parking_lot::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
@@ -29,6 +30,8 @@ use crate::waiting::{PATIENCE, RETRY_PAUSE, Signal, within};
 /// An append whose calls have failed for this long has met an obstacle, and so has one that has simply taken `SLOW_AFTER`.
 const FAILING_AFTER: Duration = Duration::from_millis(500);
 const SLOW_AFTER: Duration = Duration::from_secs(5);
+/// If the mirrors have not ended step 4 by then, the archive is asked as well.
+const HEADS_PATIENCE: Duration = Duration::from_millis(10);
 /// A call that has timed out gets twice as long the next time, up to this.
 const CALL_MAX: Duration = Duration::from_secs(160);
 
@@ -46,6 +49,8 @@ enum Ack {
 enum Look {
     /// It follows the write of the slot, which it need not read.
     First,
+    /// It reads the slot and the boundary at once, so something else must show the era to be open after the slot's read.
+    InAnyOrder,
     Again,
 }
 
@@ -63,6 +68,8 @@ struct Spread {
 pub struct Appender {
     copies: Copies,
     spread: Arc<Signal<Spread>>,
+    /// The last chain that has passed step 3.
+    mirrored: Box<Signal<Option<Arc<Chain>>>>,
     /// When the append under way began, or its step 4 did, and the archive's last fault in it.
     under_way: Mutex<Option<(Instant, Option<Error>)>>,
     _senders: JoinSet<()>,
@@ -73,7 +80,8 @@ impl Appender {
         let spread = Arc::<Signal<Spread>>::default();
         let senders =
             copies.mirrors.iter().map(|link| keep_sending(copies.clone(), link.clone(), spread.clone())).collect();
-        Appender { copies: copies.clone(), spread, under_way: Mutex::default(), _senders: senders }
+        let (mirrored, under_way) = Default::default();
+        Appender { copies: copies.clone(), spread, mirrored, under_way, _senders: senders }
     }
 
     /// Appends the chain's last entry, and returns once that is confirmed. A failed call is repeated with the same bytes.
@@ -83,8 +91,14 @@ impl Appender {
         let steps = async {
             self.archive(chain, Look::First).await?;
             self.mirror(chain, lives).await?;
+            self.mirrored.set(Some(chain.clone()));
             *self.under_way.lock() = Some((Instant::now(), None));
-            self.archive(chain, Look::Again).await
+            self.archive(chain, Look::InAnyOrder).await?;
+            tokio::select! {
+                biased;
+                () = self.until_mirrors_are_unchanged(chain) => Ok(()),
+                result = sleep(HEADS_PATIENCE).then(|()| self.archive(chain, Look::Again)) => result,
+            }
         };
         let result = steps.await;
         *self.under_way.lock() = None;
@@ -167,6 +181,29 @@ impl Appender {
         self.spread.find(verdict).await
     }
 
+    /// Ends once enough mirrors that took the entry show that they have since forgotten nothing, and closed no era. A repair must
+    /// close one of them, and so will see what the archive has shown before this call. Mirrors are nearer than a bucket.
+    async fn until_mirrors_are_unchanged(&self, chain: &Chain) {
+        let position = chain.position();
+        let (takers, lives) =
+            self.spread.read(|it| (it.those(position, |ack| matches!(ack, Ack::Has)), it.lives_before.clone()));
+        let (links, lives) = (self.copies.mirrors.iter().filter(|link| takers.has(link.number)), &lives);
+        let mut heads = FuturesUnordered::from_iter(links.map(|link| async move {
+            let (head, life) = (link.head().await.ok()?, *lives.get(&link.number)?);
+            (head.life == Some(life) && head.era <= position.era).then_some(link.number)
+        }));
+        let mut unchanged = MirrorSet::default();
+        while !chain.tip.needs.is_met_by(unchanged) {
+            let Some(number) = heads.next().await else { return std::future::pending().await };
+            unchanged = unchanged.with(number.into_iter().collect());
+        }
+    }
+
+    /// Waits until the archive and most mirrors have taken a chain of which `holds` is true. It need not be confirmed yet.
+    pub async fn until_mirrored(&self, holds: impl Fn(&Chain) -> bool) -> Arc<Chain> {
+        self.mirrored.find(|chain| chain.clone().filter(|chain| holds(chain))).await
+    }
+
     /// Waits a little for every mirror to have the last entry.
     pub async fn linger(&self) {
         let is_answered = |spread: &Spread| {
@@ -236,7 +273,15 @@ async fn look(copies: &Copies, chain: &Chain, which: Look) -> Result<Result<(), 
         Ok::<_, Error>((!is_held).then(|| format!("{ARCHIVE} no longer has the entry {}", mark.position)))
     };
     let marks = unattested(chain).skip(usize::from(which == Look::First)).map(|slot| slot.entry.mark);
-    let (later, lacking) = try_join!(boundary(copies, position), try_join_all(Vec::from_iter(marks.map(&lacks))))?;
+    let (slots, boundary) = (try_join_all(Vec::from_iter(marks.map(&lacks))), boundary(copies, position));
+    let (later, lacking) = match which {
+        Look::First | Look::InAnyOrder => try_join!(boundary, slots)?,
+        // An open boundary shows that a repair will see only what the archive had before.
+        Look::Again => {
+            let lacking = slots.await?;
+            (boundary.await?, lacking)
+        }
+    };
     let why = later.map(|later| format!("the log has gone on to {later}")).or(lacking.into_iter().flatten().next());
     Ok(why.map_or(Ok(()), |why| Err(Overtaken(why))))
 }

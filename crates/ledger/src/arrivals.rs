@@ -6,7 +6,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use tutti_records::UploadId;
-use tutti_store::{Fault, Page, Store};
+use tutti_store::{Committed, Fault, Page, Store};
 
 use crate::{layout, object};
 
@@ -30,16 +30,32 @@ struct Watched<F> {
     on_chunk: F,
 }
 
-#[async_trait]
-impl<F: Fn(Chunk) + Send + Sync> Store for Watched<F> {
-    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Fault> {
+impl<F: Fn(Chunk)> Watched<F> {
+    fn show(&self, name: &str, bytes: &Bytes) {
         if let Some(upload) = layout::upload_of(name)
             && let Some(offset) = offset_in(name)
             && let Some(opened) = object::open(bytes.clone())
         {
             (self.on_chunk)(Chunk { upload, offset, bytes: opened.payload });
         }
+    }
+}
+
+#[async_trait]
+impl<F: Fn(Chunk) + Send + Sync> Store for Watched<F> {
+    async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Fault> {
+        self.show(name, &bytes);
         self.disk.create(name, bytes).await
+    }
+
+    async fn stage(&self, name: &str, bytes: Bytes) -> Result<bool, Fault> {
+        self.show(name, &bytes);
+        self.disk.stage(name, bytes).await
+    }
+
+    async fn commit(&self, folder: &str, staged: Vec<String>, last: Vec<(String, Bytes)>) -> Result<Committed, Fault> {
+        last.iter().for_each(|(name, bytes)| self.show(name, bytes));
+        self.disk.commit(folder, staged, last).await
     }
 
     async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {

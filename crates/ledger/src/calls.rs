@@ -8,7 +8,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tutti_records::LedgerId;
-use tutti_store::{Endpoint, Fault, Lane, Page, Store};
+use tutti_store::{Committed, Endpoint, Fault, Lane, Page, Store};
 
 use crate::heartbeat::{Heartbeat, Known};
 use crate::label::Label;
@@ -47,6 +47,12 @@ pub enum Call {
         names_max: usize,
     },
     HasEach(Vec<String>),
+    Stage(String, Bytes),
+    Commit {
+        folder: String,
+        staged: Vec<String>,
+        last: Vec<(String, Bytes)>,
+    },
 }
 
 impl Call {
@@ -56,6 +62,7 @@ impl Call {
             Call::Create(name, _) | Call::Put(name, _) | Call::Get(name) | Call::Delete(name) => slice::from_ref(name),
             Call::List(prefix) | Call::ListPage { prefix, .. } => slice::from_ref(prefix),
             Call::HasEach(names) => names,
+            Call::Stage(name, _) | Call::Commit { folder: name, .. } => slice::from_ref(name),
             Call::Append { .. } | Call::Head | Call::Beat(_) | Call::Relay(_) => &[],
         }
     }
@@ -71,6 +78,7 @@ pub enum Answer {
     Object(Option<Bytes>),
     Names(Vec<String>),
     Has(Vec<bool>),
+    Committed(Committed),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -229,5 +237,22 @@ impl Store for MirrorLink {
 
     async fn delete(&self, name: &str) -> Result<(), Fault> {
         self.ask(Call::Delete(name.into())).await.map(drop)
+    }
+
+    // During an upgrade, another coordinator may know neither of these calls.
+    async fn stage(&self, name: &str, bytes: Bytes) -> Result<bool, Fault> {
+        match self.ask(Call::Stage(name.into(), bytes.clone())).await {
+            Ok(Answer::Created(is_new)) => Ok(is_new),
+            Err(fault) if fault != garbled() => Err(fault),
+            _ => self.create(name, bytes).await,
+        }
+    }
+
+    async fn commit(&self, folder: &str, staged: Vec<String>, last: Vec<(String, Bytes)>) -> Result<Committed, Fault> {
+        match self.ask(Call::Commit { folder: folder.into(), staged: staged.clone(), last: last.clone() }).await {
+            Ok(Answer::Committed(committed)) => Ok(committed),
+            Err(fault) if fault != garbled() => Err(fault),
+            _ => tutti_store::commit_by_creates(self, folder, staged, last).await,
+        }
     }
 }

@@ -163,7 +163,8 @@ impl Answers for Emptied {
         Ok(match call {
             Call::Head => Answer::Head(Head { label, era, is_settled: true, is_stand_in: true, ..Head::default() }),
             Call::Append { .. } => Answer::Appended(Appended::Yes),
-            Call::Create(..) => Answer::Created(true),
+            Call::Create(..) | Call::Stage(..) => Answer::Created(true),
+            Call::Commit { .. } => Answer::Committed(Default::default()),
             Call::Get(_) => Answer::Object(None),
             Call::List(_) | Call::ListPage { .. } => Answer::Names(Vec::new()),
             Call::HasEach(names) => Answer::Has(vec![false; names.len()]),

@@ -6,6 +6,7 @@
 //! A mirror that has forgotten the first rival would take the second from a writer that has been paused. So a mirror begins another
 //! [`Life`] at each start, and whenever its disk has gone back, and takes no entry that was sent to an earlier life.
 
+use std::collections::BTreeSet;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -49,6 +50,8 @@ struct Memory {
     life: Life,
     /// The entry whose append last began a life, since the disk lacked a slot that had been filled.
     doubted: Option<Mark>,
+    /// The slots whose last write has not succeeded. The disk may show such an entry, and lose it with its power.
+    unsynced: BTreeSet<Position>,
     settles_at: Instant,
     fault: Option<Fault>,
     busy_since: Option<Instant>,
@@ -57,7 +60,8 @@ struct Memory {
 impl Mirror {
     pub fn new(number: u8, disk: Arc<dyn Store>, pack_entries: u64) -> Arc<Mirror> {
         let (life, settles_at) = (new_life(), Instant::now() + SETTLING);
-        let memory = Memory { head: None, life, doubted: None, settles_at, fault: None, busy_since: None };
+        let unsynced = BTreeSet::new();
+        let memory = Memory { head: None, life, doubted: None, unsynced, settles_at, fault: None, busy_since: None };
         let (gossip, on_relayed, writing) = Default::default();
         Arc::new(Mirror { number, disk, pack_entries, gossip, on_relayed, writing, memory: Mutex::new(memory) })
     }
@@ -144,9 +148,14 @@ impl Mirror {
         change(self.memory.lock().head.as_mut().expect("the disk has been read"))
     }
 
-    /// Records that the disk has an object of this name.
+    fn is_unsynced(&self, position: Position) -> bool {
+        self.memory.lock().unsynced.contains(&position)
+    }
+
+    /// Records that the disk has synced an object of this name.
     fn note(&self, name: &str) {
         let position = Position::of_name(name);
+        position.inspect(|position| _ = self.memory.lock().unsynced.remove(position));
         let era = position.map(|position| position.era).or(layout::era_of_marker(name)).unwrap_or(0);
         self.remember(|head| (head.last, head.era) = (head.last.max(position), head.era.max(era)));
     }
@@ -162,7 +171,7 @@ impl Mirror {
             return Ok(Appended::Lives(own_life));
         }
         if let Some(parent) = first.entry.parent
-            && self.held_at(parent.position, era).await? != Some(parent)
+            && (self.is_unsynced(parent.position) || self.held_at(parent.position, era).await? != Some(parent))
         {
             return Ok(Appended::LacksParent);
         }
@@ -170,14 +179,15 @@ impl Mirror {
         for slot in &run {
             let (mark, name) = (slot.entry.mark, slot.entry.position().name());
             match self.held_at(mark.position, era).await? {
-                Some(held) if held == mark => {}
-                Some(_) if mark.position.era == era => return Ok(Appended::Refused),
+                Some(held) if held == mark && !self.is_unsynced(mark.position) => {}
+                Some(held) if held != mark && mark.position.era == era => return Ok(Appended::Refused),
                 None if Some(mark.position) <= filled && self.memory.lock().doubted != Some(last.entry.mark) => {
                     let mut memory = self.memory.lock();
                     (memory.life, memory.doubted) = (new_life(), Some(last.entry.mark));
                     return Ok(Appended::Lives(memory.life));
                 }
                 _ => {
+                    self.memory.lock().unsynced.insert(mark.position);
                     if !self.disk.create(&name, slot.object()).await? {
                         // An abandoned call may have filled the slot since it was read.
                         if mark.position.era == era && self.loose_at(mark.position).await?.is_some_and(|it| it != mark)
@@ -215,7 +225,11 @@ impl Mirror {
         if name.starts_with(BODIES) || name.starts_with(layout::PACKS) {
             return write.await;
         }
-        self.locked(async { write.await.inspect(|_| self.note(name)) }).await
+        self.locked(async {
+            self.memory.lock().unsynced.extend(Position::of_name(name));
+            write.await.inspect(|_| self.note(name))
+        })
+        .await
     }
 }
 
@@ -259,6 +273,11 @@ impl Answers for Mirror {
             }
             Call::Create(name, object) => Answer::Created(self.write(&name, self.disk.create(&name, object)).await?),
             Call::Put(name, object) => self.write(&name, self.disk.put(&name, object)).await.map(|()| Answer::Done)?,
+            Call::Commit { folder, last, .. } if last.iter().any(|(name, _)| !name.starts_with(&folder)) => {
+                return Err(Fault::Down("the name is not in its body's folder".into()));
+            }
+            Call::Stage(name, object) => Answer::Created(self.disk.stage(&name, object).await?),
+            Call::Commit { folder, staged, last } => Answer::Committed(self.disk.commit(&folder, staged, last).await?),
             Call::Delete(name) => self.disk.delete(&name).await.map(|()| Answer::Done)?,
         })
     }

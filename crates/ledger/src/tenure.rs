@@ -56,6 +56,8 @@ pub struct Work {
     served: String,
     /// Whether the writer has nothing in hand, and its last entry needs no `Note`.
     pub is_at_rest: bool,
+    /// Whether the term waits for that, to end.
+    pub is_resigning: bool,
     next_upload: u64,
     open_uploads: BTreeSet<u64>,
     /// The uploads of earlier terms that this one carries. Its own have higher numbers.

@@ -102,11 +102,11 @@ impl Term {
             _ => None,
         };
         let names = body.and_then(|body| tenure.sealed.lock().get(&body.upload).cloned());
-        let reply = submit(tenure, &self.0.freshness, request).await?;
-        if let Some((body, names)) = body.zip(names) {
-            upload::secure(tenure, body, &names).await?;
+        let reply = submit(tenure, &self.0.freshness, request);
+        match body.zip(names) {
+            Some((body, names)) => upload::secure(tenure, body, &names, reply).await,
+            None => reply.await,
         }
-        Ok(reply)
     }
 
     /// The queues and the waiting batches, and then each change, before any caller or view shows it.
@@ -151,6 +151,7 @@ impl Term {
     pub async fn resign(&self) {
         let (tenure, node) = (&self.0.tenure, &self.0.tenure.node);
         if tenure.why_not_saving().is_none() {
+            tenure.work.change(|work| work.is_resigning = true);
             let _ = timeout(RESIGNING_MAX, tenure.work.until(|work| work.is_at_rest && !work.has_requests())).await;
         }
         tenure.end(Role::Resigned { epoch: tenure.epoch });

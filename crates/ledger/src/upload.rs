@@ -1,21 +1,23 @@
-//! Streams a body to every copy while it arrives, so that little is left to write at its seal.
+//! Streams a body to every copy while it arrives, so that little is left to write at its seal. Whole chunks are *staged*, and
+//! the seal *commits* them together with the rest, which a copy may do with one sync.
 //!
-//! A refill copies only the bodies that batches wait on. So a write that has succeeded shows nothing until the body's entry is
-//! confirmed, and each copy is listed after that. A body whose chunks were written before its seal is listed at the seal too.
+//! A refill copies only the bodies that batches wait on. So a write that has succeeded shows nothing until most mirrors have the
+//! body's entry, and each copy is listed after that.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, Shared, maybe_done};
 use futures::stream::{self, FuturesUnordered};
 use futures::{FutureExt, StreamExt, TryStreamExt, channel::mpsc};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep, timeout};
 use tutti_records::{BodyRef, Digest, Edit, Seed, UploadId};
-use tutti_store::{Fault, Store};
+use tutti_store::{Committed, Fault, Store};
 
 use crate::body::{CHUNK_BYTES, CHUNKS_AT_ONCE, Names, Seal};
 use crate::chain::Chain;
@@ -42,8 +44,8 @@ type CopyId = Option<u8>;
 #[derive(Default)]
 struct Progress {
     done: Vec<CopyId>,
-    /// Whether any chunk was sent before the seal.
-    has_early_chunks: bool,
+    /// From the seal on: the objects that were not staged, and the names of all.
+    last: Option<(Vec<(String, Bytes)>, Names)>,
     /// The last fault of each copy whose last write failed, and since when its writes have.
     failing: BTreeMap<CopyId, (Fault, Instant)>,
     /// Whether the seal has been answered, and if so whether the body was saved.
@@ -124,12 +126,13 @@ impl Upload {
             self.bytes += part.len() as u64;
             self.pieces.push(part);
             if self.bytes.is_multiple_of(CHUNK_BYTES as u64) {
-                self.send_chunk();
+                let chunk = self.next_chunk();
+                self.copies.iter().for_each(|copy| drop(copy.unbounded_send(chunk.clone())));
             }
         }
     }
 
-    fn send_chunk(&mut self) {
+    fn next_chunk(&mut self) -> Object {
         let (pieces, upload) = (std::mem::take(&mut self.pieces), self.open.id);
         let length = pieces.iter().map(|piece| piece.len() as u64).sum::<u64>();
         let offset = self.bytes - length;
@@ -144,11 +147,7 @@ impl Upload {
         // The chunk's bytes are freed once its hash is known and every copy has it.
         tokio::spawn(hash.clone());
         self.chunks.push((length, hash));
-        self.send(object);
-    }
-
-    fn send(&self, object: Object) {
-        self.copies.iter().for_each(|copy| drop(copy.unbounded_send(object.clone())));
+        object
     }
 
     /// Ends the body, which must have this digest, and returns once the archive and most mirrors have all of it.
@@ -156,9 +155,10 @@ impl Upload {
         if self.hasher.finalize() != digest {
             return Err(Error::WrongDigest);
         }
-        self.open.progress.change(|progress| progress.has_early_chunks = !self.chunks.is_empty());
+        let mut last = Vec::new();
         if !self.pieces.is_empty() {
-            self.send_chunk();
+            let (name, object, _) = self.next_chunk().await;
+            last.push((name, object));
         }
         let mut chunks = Vec::new();
         for (length, hash) in std::mem::take(&mut self.chunks) {
@@ -166,9 +166,10 @@ impl Upload {
         }
         let seal = Seal { seed, chunks };
         let (body, object) = seal.object(self.open.id);
-        let names = seal.names(body.upload).into_iter().chain([(layout::seal(body), body.seal)]);
-        self.open.tenure.sealed.lock().insert(body.upload, names.collect());
-        self.send(std::future::ready((layout::seal(body), object, body.seal)).boxed().shared());
+        let names = Names::from_iter(seal.names(body.upload).into_iter().chain([(layout::seal(body), body.seal)]));
+        last.push((layout::seal(body), object));
+        self.open.tenure.sealed.lock().insert(body.upload, names.clone());
+        self.open.progress.change(|progress| progress.last = Some((last, names)));
         let Upload { open, copies, .. } = self;
         drop(copies);
         open.saved().await?;
@@ -227,30 +228,47 @@ fn is_enough(copies: &[CopyId], needs: Needs) -> bool {
     copies.contains(&None) && needs.is_met_by(copies.iter().flatten().copied().collect())
 }
 
-/// Returns once the archive and most mirrors have shown this body, or no batch waits on it. Its entry must be confirmed.
-pub(crate) async fn secure(tenure: &Arc<Tenure>, body: BodyRef, names: &Names) -> Result<()> {
-    let (node, needs) = (&tenure.node, Needs::most_of(tenure.chain().state().mirrors()));
+/// The reply to a request that names this body, once the archive and most mirrors have shown the body, or no batch waits on it.
+/// They are asked as soon as most mirrors have the body's entry, beside that entry's last look at the archive.
+pub(crate) async fn secure<T>(
+    tenure: &Arc<Tenure>,
+    body: BodyRef,
+    names: &Names,
+    request: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let (node, waits) = (&tenure.node, |chain: &Chain| chain.state().waiting().any(|(.., it)| it == body));
     let complete = |target: Target| async move {
-        while target.complete(names).await.is_err() {
+        // A copy that lacks a part is most likely still being sent it, and is not needed.
+        let began = Instant::now();
+        let is_whole = async || match began.elapsed() < FAILING_MAX {
+            true => target.lacking(names).await.is_ok_and(|lacking| lacking.is_empty()),
+            false => target.complete(names).await.is_ok(),
+        };
+        while !is_whole().await {
             sleep(RETRY_PAUSE).await;
         }
         target.copy
     };
-    let enough = async {
+    let mut enough = pin!(maybe_done(async {
+        let needs = Needs::most_of(tenure.appender.until_mirrored(waits).await.state().mirrors());
         let mut checks = FuturesUnordered::from_iter(Target::all(tenure, body.upload).into_iter().map(complete));
         let mut done = Vec::new();
         while !is_enough(&done, needs) {
             done.push(checks.next().await.ok_or(Error::InDoubt)?);
         }
         Ok(())
+    }));
+    let reply = tokio::select! {
+        biased;
+        reply = request => reply?,
+        never = enough.as_mut().then(|()| std::future::pending()) => never,
     };
     // A restore may drop a batch that has no outcome.
     let label = tenure.chain().label();
-    let is_finished = |chain: &Chain| chain.label() == label && chain.state().waiting().all(|(.., it)| it != body);
     tokio::select! {
         biased;
-        _ = node.log.until(is_finished) => Ok(()),
-        result = timeout(PATIENCE, enough) => result.unwrap_or(Err(Error::InDoubt)),
+        _ = node.log.until(|chain| chain.label() == label && !waits(chain)) => Ok(reply),
+        _ = timeout(PATIENCE, enough.as_mut()) => enough.take_output().unwrap_or(Err(Error::InDoubt)).map(|()| reply),
         () = node.is_closed.until(|&is| is) => Err(Error::InDoubt),
     }
 }
@@ -296,7 +314,7 @@ impl Target {
 
     /// Writes each object, and repeats a write that fails. Tending completes a copy that is still behind in the end.
     async fn write_all(self, objects: mpsc::UnboundedReceiver<Object>, progress: Arc<Signal<Progress>>) {
-        let (copy, held, names) = (self.copy, OnceCell::new(), Mutex::new(Vec::new()));
+        let (copy, held, staged) = (self.copy, OnceCell::new(), Mutex::new(Vec::new()));
         let succeeds = |result: Result<(), Fault>| {
             progress.change(|progress| match result.clone() {
                 Ok(()) => drop(progress.failing.remove(&copy)),
@@ -304,22 +322,27 @@ impl Target {
             });
             result.is_ok()
         };
-        let write = |object: Object| async {
-            let (name, bytes, hash) = object.await;
-            // A name has its chunk's hash. The seal comes after the listing, and its write makes each name in its folder durable.
+        let stage = |object: Object| async {
+            let (name, bytes, _) = object.await;
+            // A name has its chunk's hash.
             let list = async || self.list().await.unwrap_or_default();
             let is_held = self.id.epoch < self.tenure.epoch && held.get_or_init(list).await.contains(&name);
-            while !is_held && !succeeds(self.create(&name, bytes.clone()).await) {
+            while !is_held
+                && !succeeds(self.write_one(&name, bytes.len(), self.store.stage(&name, bytes.clone())).await)
+            {
                 sleep(RETRY_PAUSE).await;
             }
-            names.lock().push((name, hash));
+            staged.lock().push(name);
         };
         let save = async {
-            objects.for_each_concurrent(CHUNKS_AT_ONCE, write).await;
-            let names = std::mem::take(&mut *names.lock());
-            while progress.read(|it| it.has_early_chunks && it.is_saved.is_none())
-                && !succeeds(self.complete(&names).await)
-            {
+            objects.for_each_concurrent(CHUNKS_AT_ONCE, stage).await;
+            let ((last, names), staged) =
+                (progress.find(|it| it.last.clone()).await, std::mem::take(&mut *staged.lock()));
+            let mut is_whole = false;
+            while !succeeds(self.commit(&staged, &last).await.map(|it| is_whole = it.lacking.is_empty())) {
+                sleep(RETRY_PAUSE).await;
+            }
+            while !is_whole && progress.read(|it| it.is_saved.is_none()) && !succeeds(self.complete(&names).await) {
                 sleep(RETRY_PAUSE).await;
             }
         };
@@ -339,48 +362,79 @@ impl Target {
 
     /// Lists the body, and writes each object that the copy lacks, from any copy that has it.
     async fn complete(&self, names: &[(String, Digest)]) -> Result<(), Fault> {
-        let held = self.list().await?;
-        let lacking = Vec::from_iter(names.iter().filter(|(name, _)| !held.contains(name)).cloned());
+        let lacking = self.lacking(names).await?;
         let copy = |(name, hash): (String, Digest)| async move {
             let payload = self.tenure.node.sources().payload(&name, hash).await;
             let payload =
                 payload.map_err(|_| Fault::Down("it lacks a part of a body that no other copy gives".into()))?;
-            self.create(&name, object::wrap(&payload)).await
+            let object = object::wrap(&payload);
+            self.write_one(&name, object.len(), self.store.create(&name, object)).await
         };
         stream::iter(lacking).map(copy).buffer_unordered(CHUNKS_AT_ONCE).try_collect().await
     }
 
+    async fn lacking(&self, names: &[(String, Digest)]) -> Result<Vec<(String, Digest)>, Fault> {
+        let held = self.list().await?;
+        Ok(names.iter().filter(|(name, _)| !held.contains(name)).cloned().collect())
+    }
+
     async fn list(&self) -> Result<BTreeSet<String>, Fault> {
-        let (_place, folder) = (self.window.place_if_small(0).await, layout::upload_folder(self.id));
+        let (_place, folder) = (self.window.places_if_small(1, 0).await, layout::upload_folder(self.id));
         let (names, labelled) = futures::try_join!(self.store.list(&folder), self.is_ours())?;
         labelled.map(|()| BTreeSet::from_iter(names))
     }
 
-    async fn create(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
-        if let Some(error) = self.tenure.node.why_not_fresh().filter(|_| self.copy.is_none()) {
-            return Err(Fault::Down(error.to_string()));
-        }
-        let _place = self.window.place_if_small(bytes.len()).await;
-        if bytes.len() < CHUNK_BYTES {
-            return self.send(name, bytes).await;
-        }
-        let turn = self.waiting.lock().then(async |_alone| self.window.turn().await).await;
-        self.window.write(turn, self.send(name, bytes)).await
+    async fn commit(&self, staged: &[String], last: &[(String, Bytes)]) -> Result<Committed, Fault> {
+        let (folder, bytes) = (layout::upload_folder(self.id), last.iter().map(|(_, object)| object.len()).sum());
+        let new_names = |committed: &Committed| {
+            last.iter()
+                .zip(&committed.are_new)
+                .filter(|(_, is_new)| **is_new)
+                .map(|((name, _), _)| name.clone())
+                .collect()
+        };
+        self.write((last.len(), bytes), self.store.commit(&folder, staged.into(), last.into()), new_names).await
     }
 
-    async fn send(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
+    async fn write_one(
+        &self,
+        name: &str,
+        bytes: usize,
+        call: impl Future<Output = Result<bool, Fault>>,
+    ) -> Result<(), Fault> {
+        self.write((1, bytes), call, |is_new| Vec::from_iter(is_new.then(|| name.into()))).await.map(drop)
+    }
+
+    /// Makes a call that writes so many objects and bytes, in its turn. `new_names` says which objects its answer shows it to have added.
+    async fn write<T>(
+        &self,
+        (objects, bytes): (usize, usize),
+        call: impl Future<Output = Result<T, Fault>>,
+        new_names: impl FnOnce(&T) -> Vec<String>,
+    ) -> Result<T, Fault> {
         let (node, copy) = (&self.tenure.node, self.copy);
-        let mut write =
-            (copy != Some(node.options.number)).then(|| Write::begin(&node.outflow, bytes.len(), copy.is_some()));
-        let (created, labelled) = futures::join!(self.store.create(name, bytes), self.is_ours());
-        let is_new = created?;
-        write.iter_mut().for_each(|write| write.has_arrived = true);
-        drop(write);
-        // No sweep would find a part of a body under a mount point, or in another ledger's archive.
-        if is_new && matches!(labelled, Ok(Err(_))) {
-            self.store.delete(name).await?;
+        if let Some(error) = node.why_not_fresh().filter(|_| copy.is_none()) {
+            return Err(Fault::Down(error.to_string()));
         }
-        labelled?
+        let send = async {
+            let mut write =
+                (copy != Some(node.options.number)).then(|| Write::begin(&node.outflow, bytes, copy.is_some()));
+            let (answer, labelled) = futures::join!(call, self.is_ours());
+            let answer = answer?;
+            write.iter_mut().for_each(|write| write.has_arrived = true);
+            drop(write);
+            // No sweep would find a part of a body under a mount point, or in another ledger's archive.
+            if matches!(labelled, Ok(Err(_))) {
+                self.store.delete_all(new_names(&answer)).await?;
+            }
+            labelled?.map(|()| answer)
+        };
+        let _places = self.window.places_if_small(objects, bytes).await;
+        if bytes < CHUNK_BYTES {
+            return send.await;
+        }
+        let turn = self.waiting.lock().then(async |_alone| self.window.turn().await).await;
+        self.window.write(turn, send).await
     }
 
     /// The inner result says whether the copy has the ledger's label. A mirror checks that for itself.

@@ -45,9 +45,9 @@ impl Window {
         self.turns.acquire().await.expect("it is never closed")
     }
 
-    /// Waits for a place for an object that is smaller than a whole chunk. Any other needs none.
-    pub async fn place_if_small(&self, bytes: usize) -> Option<SemaphorePermit<'_>> {
-        if bytes < CHUNK_BYTES { self.small_objects.acquire().await.ok() } else { None }
+    /// Waits for places for so many objects, if they are smaller than a whole chunk. Any other needs none.
+    pub async fn places_if_small(&self, objects: usize, bytes: usize) -> Option<SemaphorePermit<'_>> {
+        if bytes < CHUNK_BYTES { self.small_objects.acquire_many(objects as u32).await.ok() } else { None }
     }
 
     pub async fn write<T, E>(

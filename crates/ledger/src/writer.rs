@@ -20,6 +20,9 @@ const ENTRY_BYTES: usize = 128 << 10;
 const ENTRY_REQUESTS: usize = 1024;
 /// A `Note` waits this long, in case a request comes whose entry does as well.
 const NOTE_AFTER: Duration = Duration::from_millis(100);
+/// Requests queue behind a `Note`. So after a slow append it waits for so many times as long, up to a limit.
+const NOTE_AFTER_APPENDS: u32 = 5;
+const NOTE_AFTER_MAX: Duration = Duration::from_millis(500);
 
 type Replies = Vec<(Answer, oneshot::Sender<Result<Answer>>)>;
 
@@ -31,8 +34,9 @@ pub async fn write(tenure: &Tenure) -> Overtaken {
     loop {
         let latest = node.log.chain().filter(|latest| latest.head() == tenure.chain().head());
         let Some(chain) = latest else { return Overtaken("another writer's entry is confirmed".into()) };
-        if doubts() != doubts_met || has_upload_to_drop(tenure, &chain) {
-            note_due.get_or_insert(Instant::now() + NOTE_AFTER);
+        let is_resigning = tenure.work.read(|work| work.is_resigning);
+        if doubts() != doubts_met || has_upload_to_drop(tenure, &chain) || is_resigning && note_due.is_some() {
+            note_due = note_due.into_iter().chain([Instant::now() + NOTE_AFTER]).min();
         }
         tenure.work.change(|work| work.is_at_rest = note_due.is_none() && !work.has_requests());
         let (own_doubts, heard_doubts) = (node.doubts.get(), node.mirror.gossip.read(|gossip| gossip.doubts));
@@ -42,6 +46,7 @@ pub async fn write(tenure: &Tenure) -> Overtaken {
             () = tenure.work.until(|work| work.has_requests()) => {}
             _ = node.log.until(|latest| latest.head() != chain.head()) => continue,
             () = tenure.work.until(|work| !work.ended_uploads.is_empty()), if note_due.is_none() => continue,
+            () = tenure.work.until(|work| work.is_resigning), if !is_resigning => continue,
             () = node.doubts.until(|&doubts| doubts != own_doubts) => continue,
             () = node.mirror.gossip.until(|gossip| gossip.doubts != heard_doubts) => continue,
         }
@@ -70,11 +75,13 @@ pub async fn write(tenure: &Tenure) -> Overtaken {
             edits.push(Edit::Note);
         }
         doubts_met = doubts();
+        let began = Instant::now();
         if let Err(overtaken) = append(tenure, &chain, edits).await {
             return overtaken;
         }
         replies.into_iter().for_each(|(answer, to)| drop(to.send(Ok(answer))));
-        note_due = needs_note.then(|| Instant::now() + NOTE_AFTER);
+        let pause = (began.elapsed() * NOTE_AFTER_APPENDS).clamp(NOTE_AFTER, NOTE_AFTER_MAX);
+        note_due = needs_note.then(|| Instant::now() + pause);
     }
 }
 

@@ -1,6 +1,6 @@
 //! Named objects in a folder, a bucket or memory, and calls between the ledger's nodes.
 //!
-//! This crate knows nothing of what the objects and the calls hold.
+//! This crate knows nothing of what the calls and the objects' [`envelope`]s hold.
 //!
 //! # Example
 //!
@@ -16,6 +16,7 @@
 //! ```
 
 mod bucket;
+pub mod envelope;
 mod folder;
 mod memory;
 mod page;
@@ -77,7 +78,7 @@ pub trait Store: Send + Sync {
         let listed = self.list_page(page, silence_max).await?;
         Ok(names.iter().map(|name| listed.binary_search(name).is_ok()).collect())
     }
-    /// Deletes the object, if there is one. A power cut may bring it back.
+    /// Deletes the object, if there is one. A power cut may bring it back. A part of a body may take the others with it.
     async fn delete(&self, name: &str) -> Result<(), Fault>;
 
     /// Hands over a part of a body, as [`Store::create`] would. But a store may put off the sync until the next
@@ -88,16 +89,26 @@ pub trait Store: Send + Sync {
     }
     /// Creates the `last` parts of the body in `folder`, and syncs them with those that were `staged` before this call.
     async fn commit(&self, folder: &str, staged: Vec<String>, last: Vec<(String, Bytes)>) -> Result<Committed, Fault> {
-        let creates = try_join_all(last.iter().map(|(name, bytes)| self.create(name, bytes.clone())));
-        let list = async { if staged.is_empty() { Ok(Vec::new()) } else { self.list(folder).await } };
-        let (are_new, held) = futures::try_join!(creates, list)?;
-        Ok(Committed::new(are_new, staged, &held))
+        commit_by_creates(self, folder, staged, last).await
     }
     /// Deletes each of these objects. A store may do that with one write.
     async fn delete_all(&self, names: Vec<String>) -> Result<(), Fault> {
         let deletes = stream::iter(names).map(|name| async move { self.delete(&name).await });
         deletes.buffer_unordered(DELETES_AT_ONCE).try_collect().await
     }
+}
+
+/// [`Store::commit`], for a store that puts off no sync.
+pub async fn commit_by_creates(
+    store: &(impl Store + ?Sized),
+    folder: &str,
+    staged: Vec<String>,
+    last: Vec<(String, Bytes)>,
+) -> Result<Committed, Fault> {
+    let creates = try_join_all(last.iter().map(|(name, bytes)| store.create(name, bytes.clone())));
+    let list = async { if staged.is_empty() { Ok(Vec::new()) } else { store.list(folder).await } };
+    let (are_new, held) = futures::try_join!(creates, list)?;
+    Ok(Committed::new(are_new, staged, &held))
 }
 
 /// What a [`Store::commit`] has found.

@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use tutti_store::{Fault, Folder, Store};
+use tutti_store::{Fault, Folder, Store, envelope};
 
 fn folder() -> (tempfile::TempDir, Folder) {
     let dir = tempfile::tempdir().unwrap();
@@ -120,4 +120,59 @@ async fn a_disk_keeps_its_reserve_from_bodies_and_then_says_that_it_is_full() {
     assert_eq!(folder.put("chain/log/0/0", mib(191)).await, Err(Fault::Full));
     assert_eq!(folder.free_bytes().await, Ok(free_bytes));
     assert!(folder.get("chain/log/0/0").await == Ok(Some(mib(3))));
+}
+
+/// A mirror with a body of three parts in a bundle, and the names of those.
+async fn mirror_with_a_bundle() -> (tempfile::TempDir, Folder, [String; 3]) {
+    let (dir, names) =
+        (tempfile::tempdir().unwrap(), ["0", "1", "seal"].map(|part| format!("chain/bodies/1-1/{part}")));
+    let mirror = Folder::of_mirror(dir.path());
+    mirror.put("chain/label", envelope::wrap(b"label")).await.unwrap();
+    mirror.stage(&names[0], envelope::wrap(names[0].as_bytes())).await.unwrap();
+    let last = names[1..].iter().map(|name| (name.clone(), envelope::wrap(name.as_bytes()))).collect();
+    mirror.commit("chain/bodies/1-1/", names[..1].into(), last).await.unwrap();
+    (dir, mirror, names)
+}
+
+#[tokio::test]
+async fn a_mirror_passes_the_suite() {
+    let (dir, mirror, names) = mirror_with_a_bundle().await;
+    mirror.delete_all(names.into()).await.unwrap();
+    assert!(!dir.path().join("chain/bodies").exists());
+    assert_eq!(mirror.get("chain/label").await, Ok(Some(envelope::wrap(b"label"))));
+    mirror.delete("chain/label").await.unwrap();
+    tutti_testing::store::check(&mirror).await;
+}
+
+#[tokio::test]
+async fn one_bad_bit_in_a_bundle_loses_no_part_and_more_damage_never_reads_as_absence() {
+    let (dir, mirror, names) = mirror_with_a_bundle().await;
+    let path = dir.path().join("chain/bodies/1-1/000000000000-bundle");
+    let sound = fs::read(&path).unwrap();
+    for at in 0..sound.len() {
+        let mut bytes = sound.clone();
+        bytes[at] ^= 1 << (at % 8);
+        fs::write(&path, bytes).unwrap();
+        for name in &names {
+            let object = mirror.get(name).await.unwrap().unwrap();
+            assert_eq!(envelope::open(object).unwrap().payload, name, "{at}");
+        }
+    }
+    fs::write(&path, &sound[..sound.len() - 9]).unwrap();
+    assert_eq!(mirror.get(&names[0]).await, Err(Fault::Damaged));
+    mirror.put(&names[0], "mended".into()).await.unwrap();
+    assert_eq!(mirror.get(&names[0]).await, Ok(Some("mended".into())));
+    mirror.delete_all(mirror.list("chain/bodies/").await.unwrap()).await.unwrap();
+    assert!(!dir.path().join("chain/bodies").exists());
+}
+
+#[tokio::test]
+async fn a_sweep_finds_a_body_that_was_never_committed_even_after_a_restart() {
+    for is_restarted in [false, true] {
+        let (dir, mirror, _) = mirror_with_a_bundle().await;
+        mirror.stage("chain/bodies/1-2/0", envelope::wrap(b"secret")).await.unwrap();
+        let mirror = if is_restarted { Folder::of_mirror(dir.path()) } else { mirror };
+        mirror.delete_all(mirror.list("chain/bodies/").await.unwrap()).await.unwrap();
+        assert!(!dir.path().join("chain/bodies").exists());
+    }
 }

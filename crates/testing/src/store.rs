@@ -15,6 +15,7 @@ pub async fn check(store: &dyn Store) {
     pages_and_look_ups_agree_with_the_listing(store).await;
     one_of_many_creates_wins(store).await;
     writes_outlast_their_neighbours_deletes(store).await;
+    a_commit_keeps_the_staged_parts_and_names_those_that_are_lacking(store).await;
     race(store).await.unwrap();
     assert_eq!(store.list("").await.unwrap(), [""; 0]);
 }
@@ -107,4 +108,27 @@ async fn writes_outlast_their_neighbours_deletes(store: &dyn Store) {
         }
     };
     join_all((0..3).map(writer)).await;
+}
+
+async fn a_commit_keeps_the_staged_parts_and_names_those_that_are_lacking(store: &dyn Store) {
+    for (folder, staged) in [("chain/bodies/1-2/", 0), ("chain/bodies/1-3/", 3)] {
+        let names = Vec::from_iter((0..staged + 2).map(|part| format!("{folder}{part}")));
+        let object = |name: &String| Bytes::from(name.repeat(1000));
+        join_all(names[..staged].iter().map(async |name| store.stage(name, object(name)).await.unwrap())).await;
+        let last = Vec::from_iter(names[staged..].iter().map(|name| (name.clone(), object(name))));
+        let committed = store.commit(folder, names[..staged].into(), last.clone()).await.unwrap();
+        assert_eq!((committed.are_new, committed.lacking), (vec![true; 2], Vec::new()));
+
+        let forgotten = vec![format!("{folder}forgotten")];
+        let repeated = store.commit(folder, [&names[..staged], &forgotten].concat(), last).await.unwrap();
+        assert_eq!((repeated.are_new, repeated.lacking), (vec![false; 2], forgotten));
+        assert_eq!(store.list("chain/bodies/").await.unwrap(), names);
+        for name in &names {
+            assert!(store.get(name).await == Ok(Some(object(name))));
+        }
+        assert_eq!(store.create(&names[0], "other".into()).await, Ok(false));
+        store.put(&names[0], "mended".into()).await.unwrap();
+        assert_eq!(store.get(&names[0]).await, Ok(Some("mended".into())));
+        store.delete_all(names).await.unwrap();
+    }
 }

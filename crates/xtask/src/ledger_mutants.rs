@@ -57,7 +57,7 @@ const MUTATIONS: &[Mutation] = &[
         APPEND,
         "if which == Look::First && !self.fill(",
         "let early = if $on { Some(look(&self.copies, chain, Look::First).await?) } else { None };
-        if $on && which == Look::Again { return Ok(Ok(())); } $code",
+        if $on && which != Look::First { return Ok(Ok(())); } $code",
     ),
     change(
         "CheckBeforePut",
@@ -81,7 +81,7 @@ const MUTATIONS: &[Mutation] = &[
         "$code || $on && spread.those(position, |it| matches!(it, Ack::Has)).len() > 0",
     ),
     // A mirror.
-    change("MirrorsOverwrite", MIRROR, "Some(_) if mark.position.era == era", "$code && !$on"),
+    change("MirrorsOverwrite", MIRROR, "Some(held) if held != mark && mark.position.era == era", "$code && !$on"),
     change("MirrorsOverwrite", MIRROR, "mark.position.era == era && self.loose_at(", "!$on && $code"),
     change(
         "MirrorIgnoresAncestors",

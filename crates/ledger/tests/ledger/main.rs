@@ -21,4 +21,5 @@ mod repeats;
 mod restores;
 mod rig;
 mod strangers;
+mod syncs;
 mod uploads;

@@ -37,6 +37,8 @@ pub enum Spoil {
     Garble,
     /// A create replaces whatever is there.
     Overwrite,
+    /// A write shows and fails, as when the sync of its name does.
+    Unsynced,
 }
 
 type Rule = Arc<dyn Fn(Kind, &str) -> Option<Spoil> + Send + Sync>;
@@ -127,6 +129,7 @@ impl Store for Disk {
         match self.pass(Kind::Write, name).await? {
             Some(Spoil::Garble) => self.objects.create(name, "garbled".into()).await,
             Some(Spoil::Overwrite) => self.objects.put(name, bytes).await.map(|()| true),
+            Some(Spoil::Unsynced) => self.objects.create(name, bytes).await.and(Err(Fault::Down("no sync".into()))),
             _ => self.objects.create(name, bytes).await,
         }
     }
@@ -171,6 +174,8 @@ pub struct Host {
     /// What its network adds to each way.
     pub delay_ms: AtomicU64,
     pub way_out: Link,
+    /// Its mirror knows only the calls from before staging.
+    pub is_earlier: AtomicBool,
     ledger: Mutex<Option<Ledger>>,
 }
 
@@ -201,6 +206,8 @@ impl Endpoint for Wire {
         }
         self.to.until_running().await;
         let mirror = self.to.ledger.lock().as_ref().map(Ledger::mirror);
+        let ((.., call), _) = postcard::take_from_bytes::<(u8, Option<LedgerId>, usize)>(&request).unwrap();
+        let request = if call > 10 && self.to.is_earlier.load(SeqCst) { Bytes::new() } else { request };
         let answer = mirror.ok_or(Fault::Down("it is stopped".into()))?.call(request).await;
         self.to.way_out.send(answer.as_ref().map_or(0, Bytes::len)).await;
         if delay_ms > 0 {

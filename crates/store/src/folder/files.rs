@@ -4,7 +4,7 @@
 //! free name, over NFS too. Each call works from one handle of the root, so a root that is moved or unmounted meanwhile
 //! never makes an object look absent.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::fs::{DirBuilder, File};
 use std::io::{self, ErrorKind, Read, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
@@ -12,7 +12,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags};
+use rustix::fs::{AtFlags, Dir, FileType, Mode, OFlags, RenameFlags};
 use rustix::io::Errno;
 
 /// Begins the name of a file that is still being written.
@@ -28,11 +28,6 @@ const READ_AGAIN_AFTER: [Duration; 3] = [Duration::ZERO, Duration::from_millis(2
 /// Each upload has a folder, so the folders that are remembered need a bound. Forgetting one costs a sync.
 const SYNCED_FOLDERS_MAX: usize = 1024;
 
-/// The kernel has written a file out by itself long before this age.
-const UNSYNCED_AGE_MAX: Duration = Duration::from_secs(300);
-/// For more files than this the whole disk is synced, though that waits for other programs' writes too.
-const SINGLE_SYNCS_MAX: usize = 4096;
-
 /// The size of a disk.
 #[derive(Clone, Copy, Debug)]
 pub struct Space {
@@ -43,7 +38,7 @@ pub struct Space {
 }
 
 /// What a write does about a name that is taken.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Naming {
     IfFree,
     Replace,
@@ -70,38 +65,38 @@ impl Root {
     /// Fails with [`ErrorKind::InvalidData`] if the name is taken by something that cannot be read. A disk that fails
     /// one read has lost nothing, so that takes several reads in a row.
     pub fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        for pause in READ_AGAIN_AFTER {
-            match self.read_once(name) {
-                Err(error) if error.kind() == ErrorKind::InvalidData => std::thread::sleep(pause),
-                read => return read,
-            }
-        }
-        self.read_once(name)
+        self.read_with(name, |mut file| {
+            let mut bytes = Vec::new();
+            file.read_to_end(&mut bytes).map(|_| bytes).map_err(as_damage)
+        })
     }
 
-    fn read_once(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        let Some(mut file) = unless_missing(open_at(&self.0, name, OFlags::RDONLY))? else {
-            return match rustix::fs::readlinkat(&self.0, name, Vec::new()) {
+    /// The same, for any way to read the file.
+    pub fn read_with<T>(&self, name: &str, read: impl Fn(&File) -> io::Result<T>) -> io::Result<Option<T>> {
+        let read_once = || match unless_missing(open_at(&self.0, name, OFlags::RDONLY))? {
+            Some(file) => read(&file).map(Some),
+            None => match rustix::fs::readlinkat(&self.0, name, Vec::new()) {
                 Ok(_broken_link) => Err(ErrorKind::InvalidData.into()),
                 // The second is for an object that has been written since.
                 Err(Errno::NOENT | Errno::INVAL | Errno::NOTDIR) => Ok(None),
                 Err(error) => Err(error.into()),
-            };
+            },
         };
-        let mut bytes = Vec::new();
-        match file.read_to_end(&mut bytes).map_err(|error| (Errno::from_io_error(&error), error)) {
-            Ok(_) => Ok(Some(bytes)),
-            Err((Some(Errno::IO | Errno::ISDIR | Errno::BADMSG), _)) => Err(ErrorKind::InvalidData.into()),
-            Err((_, error)) => Err(error),
+        for pause in READ_AGAIN_AFTER {
+            match read_once() {
+                Err(error) if error.kind() == ErrorKind::InvalidData => std::thread::sleep(pause),
+                read => return read,
+            }
         }
+        read_once()
     }
 
-    /// Whether the bytes got the name. The name is durable either way: its first writer may have died before its sync.
-    pub fn write(&self, name: &str, bytes: &[u8], naming: Naming, synced: &SyncedFolders) -> io::Result<bool> {
+    /// Whether the bytes got the name. They are durable, and the name is so only after [`Root::sync_names`].
+    pub fn write(&self, name: &str, bytes: &[u8], naming: Naming) -> io::Result<bool> {
         let (path, own_name) = name.rsplit_once('/').unwrap_or((".", name));
         let partial = format!("{PARTIAL}{:032x}", rand::random::<u128>());
         let (folder, mut file) = self.begin(path, &partial)?;
-        let named = file.write_all(bytes).and_then(|()| file.sync_data()).and_then(|()| {
+        let named = file.write_all(bytes).and_then(|()| sync_bytes(&file)).and_then(|()| {
             let named = match naming {
                 Naming::IfFree => rustix::fs::linkat(&folder, &partial, &folder, own_name, AtFlags::empty()),
                 Naming::Replace => rustix::fs::renameat(&folder, &partial, &folder, own_name),
@@ -110,10 +105,81 @@ impl Root {
         });
         drop(file); // NFS would give an open file that is unlinked another name.
         let _swept_later = rustix::fs::unlinkat(&folder, &partial, AtFlags::empty());
-        let is_named = named?;
-        folder.sync_all()?;
-        self.sync_above(path, &folder, synced)?;
-        Ok(is_named)
+        named
+    }
+
+    /// Makes the names in the folder at `prefix` durable, and the names of the folders down to it.
+    pub fn sync_names(&self, prefix: &str, synced: &SyncedFolders) -> io::Result<()> {
+        let path = prefix.strip_suffix('/').unwrap_or(".");
+        // If it is missing, its objects have been deleted since.
+        let Some(folder) = unless_missing(open_at(&self.0, path, OFlags::DIRECTORY))? else { return Ok(()) };
+        sync_all(&folder)?;
+        self.sync_above(path, &folder, synced)
+    }
+
+    /// Makes the names in one folder durable, if it is there.
+    pub fn sync_folder(&self, path: &str) -> io::Result<()> {
+        unless_missing(open_at(&self.0, path, OFlags::DIRECTORY))?.as_ref().map_or(Ok(()), sync_all)
+    }
+
+    /// An object that cannot be opened is damaged, and must not keep its mending out.
+    pub fn sync_existing(&self, name: &str) -> io::Result<()> {
+        let file = open_at(&self.0, name, OFlags::NONBLOCK).ok();
+        file.filter(|file| file.metadata().is_ok_and(|it| it.is_file() || it.is_dir()))
+            .as_ref()
+            .map_or(Ok(()), sync_all)
+    }
+
+    pub fn sync_disk(&self) -> io::Result<()> {
+        Ok(rustix::fs::syncfs(&self.0)?)
+    }
+
+    pub fn make_empty(&self, name: &str) -> io::Result<()> {
+        open_at(&self.0, name, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL).map(drop)
+    }
+
+    pub fn open_to_fill(&self, name: &str) -> io::Result<File> {
+        open_at(&self.0, name, OFlags::WRONLY)
+    }
+
+    /// False if the new name is taken. Only a folder's one writer may rely on that.
+    pub fn rename_if_free(&self, path: &str, name: &str) -> io::Result<bool> {
+        let renamed = match rustix::fs::renameat_with(&self.0, path, &self.0, name, RenameFlags::NOREPLACE) {
+            // This file system lacks the flag. The old name may go only once the new one is durable.
+            Err(Errno::INVAL | Errno::NOSYS | Errno::OPNOTSUPP) => {
+                let linked = rustix::fs::linkat(&self.0, path, &self.0, name, AtFlags::empty());
+                if linked.is_ok() {
+                    folders_down_to(name).rev().skip(1).try_for_each(|folder| self.sync_folder(folder))?;
+                    self.unlink(path)?;
+                }
+                linked
+            }
+            renamed => renamed,
+        };
+        if renamed == Err(Errno::EXIST) { Ok(false) } else { Ok(renamed.map(|()| true)?) }
+    }
+
+    pub fn is_name_of(&self, name: &str, file: &File) -> io::Result<bool> {
+        let (named, open) = (rustix::fs::statat(&self.0, name, AtFlags::empty())?, rustix::fs::fstat(file)?);
+        Ok((named.st_dev, named.st_ino) == (open.st_dev, open.st_ino))
+    }
+
+    pub fn has_folder(&self, path: &str) -> io::Result<bool> {
+        self.is_folder(path, FileType::Unknown)
+    }
+
+    /// True if that cannot be told.
+    pub fn has_changed_since(&self, name: &str, since: SystemTime) -> bool {
+        let since = since.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
+        rustix::fs::statat(&self.0, name, AtFlags::empty()).map_or(true, |found| found.st_ctime as u64 >= since)
+    }
+
+    /// A delete may remove one of them again at once.
+    pub fn make_folders(&self, path: &str) -> io::Result<()> {
+        folders_down_to(path).try_for_each(|above| match rustix::fs::mkdirat(&self.0, above, Mode::RWXU) {
+            Ok(()) | Err(Errno::EXIST | Errno::NOENT) => Ok(()),
+            Err(error) => Err(error.into()),
+        })
     }
 
     /// The folder at `path`, and a new file in it, which keeps the folder from being removed.
@@ -126,12 +192,7 @@ impl Root {
             if let Some(opened) = unless_missing(open())? {
                 return Ok(opened);
             }
-            for above in folders_down_to(path) {
-                match rustix::fs::mkdirat(&self.0, above, Mode::RWXU) {
-                    Ok(()) | Err(Errno::EXIST | Errno::NOENT) => {}
-                    Err(error) => return Err(error.into()),
-                }
-            }
+            self.make_folders(path)?;
         }
         open()
     }
@@ -145,7 +206,7 @@ impl Root {
         let above = path.rsplit_once('/').map_or(".", |(above, _)| above);
         // If it is missing, the object has been deleted since.
         let Some(parent) = unless_missing(open_at(&self.0, above, OFlags::DIRECTORY))? else { return Ok(()) };
-        parent.sync_all()?;
+        sync_all(&parent)?;
         self.sync_above(above, &parent, synced)?;
         let mut synced = synced.0.lock();
         if synced.len() >= SYNCED_FOLDERS_MAX {
@@ -155,41 +216,46 @@ impl Root {
         Ok(())
     }
 
-    /// Syncs what has lately changed under `prefix`. A folder that an operator has just copied may be only in the
-    /// kernel's memory.
-    pub fn sync_recent(&self, prefix: &str) -> io::Result<()> {
-        let names = self.list(prefix)?;
-        let since = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(UNSYNCED_AGE_MAX).as_secs();
-        let is_recent = |name: &&str| {
-            rustix::fs::statat(&self.0, *name, AtFlags::empty()).map_or(true, |found| found.st_ctime as u64 >= since)
-        };
-        let files = names.iter().map(String::as_str).filter(is_recent);
-        let recent = BTreeSet::from_iter(files.flat_map(|name| folders_down_to(name).chain(["."])));
-        if recent.len() > SINGLE_SYNCS_MAX {
-            return Ok(rustix::fs::syncfs(&self.0)?);
-        }
-        // An object that cannot be opened is damaged, and must not keep its mending out.
-        let files = recent.into_iter().flat_map(|name| open_at(&self.0, name, OFlags::NONBLOCK));
-        files
-            .filter(|file| file.metadata().is_ok_and(|it| it.is_file() || it.is_dir()))
-            .try_for_each(|file| file.sync_all())
-    }
-
     /// Also removes the folders that this leaves empty.
     pub fn delete(&self, name: &str) -> io::Result<()> {
-        unless_missing(rustix::fs::unlinkat(&self.0, name, AtFlags::empty()).map_err(Into::into))?;
-        let above = folders_down_to(name).rev().skip(1);
-        let _not_empty = above.into_iter().try_for_each(|path| rustix::fs::unlinkat(&self.0, path, AtFlags::REMOVEDIR));
+        self.unlink(name)?;
+        folders_down_to(name).rev().skip(1).all(|path| self.remove_folder(path));
         Ok(())
     }
 
-    /// Also deletes the stale partial files that it meets.
-    pub fn list(&self, prefix: &str) -> io::Result<Vec<String>> {
-        self.list_page(crate::Page::all(prefix))
+    pub fn unlink(&self, name: &str) -> io::Result<()> {
+        unless_missing(rustix::fs::unlinkat(&self.0, name, AtFlags::empty()).map_err(Into::into)).map(drop)
     }
 
-    pub fn list_page(&self, page: crate::Page) -> io::Result<Vec<String>> {
-        let (mut names, mut prefixes) = (BTreeSet::new(), vec![page.prefix.to_owned()]);
+    /// False unless it was empty.
+    pub fn remove_folder(&self, path: &str) -> bool {
+        rustix::fs::unlinkat(&self.0, path, AtFlags::REMOVEDIR).is_ok()
+    }
+
+    /// The names in one folder, in order. There are none if it is no folder.
+    pub fn children(&self, path: &str) -> io::Result<Vec<String>> {
+        let folder = match open_at(&self.0, path, OFlags::DIRECTORY) {
+            Err(error) if [ErrorKind::NotFound, ErrorKind::NotADirectory].contains(&error.kind()) => {
+                return Ok(Vec::new());
+            }
+            folder => folder?,
+        };
+        let names = Dir::new(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+        let mut names = names.collect::<io::Result<Vec<_>>>()?;
+        names.retain(|name| !name.starts_with('.'));
+        names.sort();
+        Ok(names)
+    }
+
+    /// Visits the files under `prefix` in no order, but for those under `left_out`, for as long as `visit` returns true. It also
+    /// deletes the stale partial files that it meets.
+    pub fn walk(
+        &self,
+        prefix: &str,
+        left_out: &str,
+        mut visit: impl FnMut(String) -> io::Result<bool>,
+    ) -> io::Result<()> {
+        let mut prefixes = vec![prefix.to_owned()];
         while let Some(prefix) = prefixes.pop() {
             let Some(folder) = unless_missing(open_at(&self.0, &format!("{prefix}."), OFlags::DIRECTORY))? else {
                 continue;
@@ -203,13 +269,13 @@ impl Root {
                 } else if own_name.starts_with(".nfs") || [".", "..", "lost+found"].contains(&&*own_name) {
                     // These are the file system's own.
                 } else if self.is_folder(&name, entry.file_type())? {
-                    prefixes.push(name + "/");
-                } else if page.spans(&name) && names.insert(name) && names.len() > page.names_max {
-                    names.pop_last();
+                    prefixes.extend(Some(name + "/").filter(|inner| inner != left_out));
+                } else if !visit(name)? {
+                    return Ok(());
                 }
             }
         }
-        Ok(Vec::from_iter(names))
+        Ok(())
     }
 
     /// Whether a listing would show this name.
@@ -254,8 +320,33 @@ pub fn make_root(root: &Path) -> io::Result<()> {
     missing.into_iter().filter_map(Path::parent).try_for_each(|above| File::open(above)?.sync_all())
 }
 
+pub fn sync_bytes(file: &File) -> io::Result<()> {
+    #[cfg(test)]
+    super::tests::on_sync(file)?;
+    file.sync_data()
+}
+
+fn sync_all(file: &File) -> io::Result<()> {
+    #[cfg(test)]
+    super::tests::on_sync(file)?;
+    file.sync_all()
+}
+
+/// Turns the failure of a read into [`ErrorKind::InvalidData`], if it is the file's own.
+pub fn as_damage(error: io::Error) -> io::Error {
+    let is_damage = matches!(Errno::from_io_error(&error), Some(Errno::IO | Errno::ISDIR | Errno::BADMSG));
+    if is_damage || error.kind() == ErrorKind::UnexpectedEof { ErrorKind::InvalidData.into() } else { error }
+}
+
+/// For work that a later call or process does anyway, if this fails.
+pub fn in_background(job: impl FnOnce() -> io::Result<()> + Send + 'static) {
+    let _thread = std::thread::Builder::new().spawn(job);
+    #[cfg(test)]
+    drop(_thread.map(|thread| thread.join()));
+}
+
 /// For `a/b/c`: `a`, `a/b` and `a/b/c`.
-fn folders_down_to(path: &str) -> impl DoubleEndedIterator<Item = &str> {
+pub fn folders_down_to(path: &str) -> impl DoubleEndedIterator<Item = &str> {
     path.match_indices('/').map(|(end, _)| &path[..end]).chain([path])
 }
 

@@ -14,6 +14,7 @@ use tutti_keys::{KeySet, KeyStore};
 use tutti_ledger::admin;
 use tutti_protocol::Verdict;
 use tutti_prover::{Bn254, Budget, Combiner, Prover, Round, Seed, Task};
+use tutti_store::{BODIES, Store};
 
 use crate::flipped_bits::files_in;
 use crate::support::*;
@@ -46,10 +47,10 @@ async fn rounds_that_run_ahead_of_a_save_give_only_the_proof_of_the_saved_seed()
             upload.write(b"0\r\n\r\n").await;
             let end = Instant::now() + PAUSE_MAX;
             eventually("the pause is over", async || {
-                (rounds() >= all_rounds && seed_of(&cluster, &body).is_some()) || Instant::now() > end
+                (rounds() >= all_rounds && seed_of(&cluster, &body).await.is_some()) || Instant::now() > end
             })
             .await;
-            let first_seed = seed_of(&cluster, &body);
+            let first_seed = seed_of(&cluster, &body).await;
             // If the batch is saved anew, its seed stays on the disks until it has been read.
             cluster.pause_workers();
             let has_run_ahead = rounds() >= all_rounds && first_seed.is_some();
@@ -159,7 +160,7 @@ async fn proofs_depend_on_their_seeds_alone_and_no_secret_gets_out() {
 async fn hold_for_seed(cluster: &Cluster, id: u64) -> Seed {
     let body = cluster.generate(id);
     cluster.hold([body.clone()]).await;
-    seed_of(cluster, &body).unwrap()
+    seed_of(cluster, &body).await.unwrap()
 }
 
 /// The seed with which a batch is saved in the members, or `None` if it has its outcome.
@@ -177,18 +178,22 @@ async fn saved_seed(cluster: &Cluster, id: u64) -> Option<Seed> {
 }
 
 /// The seed of the latest upload of this body that a mirror has. A seal begins with it.
-fn seed_of(cluster: &Cluster, body: &[u8]) -> Option<Seed> {
-    let folders = cluster.names("coordinator").into_iter().map(|name| cluster.data_dir(&name).join("chain/bodies"));
-    let uploads = folders.flat_map(|folder| folder.read_dir().into_iter().flatten().flatten());
-    let seeds = uploads.filter_map(|upload| {
-        let files = files_in(&upload.path());
-        files.iter().find(|file| std::fs::read(file).is_ok_and(|chunk| chunk.starts_with(body)))?;
-        let seal = files.iter().find(|file| file.file_name().unwrap().to_string_lossy().starts_with("seal"))?;
-        let order =
-            Vec::from_iter(upload.file_name().to_str()?.split('-').map(|number| number.parse::<u64>().unwrap()));
-        Some((order, *std::fs::read(seal).ok()?.first_chunk()?))
-    });
-    seeds.max().map(|(_, seed)| Seed::insecure(seed))
+async fn seed_of(cluster: &Cluster, body: &[u8]) -> Option<Seed> {
+    let mut seeds = Vec::new();
+    for name in cluster.names("coordinator") {
+        let mirror = tutti_store::Folder::new(cluster.data_dir(&name));
+        let read = async |name| mirror.get(name).await.ok().flatten().unwrap_or_default();
+        let names = mirror.list(BODIES).await.unwrap_or_default();
+        for seal in &names {
+            let Some((upload, _)) = seal[BODIES.len()..].split_once("/seal-") else { continue };
+            let first = names.iter().find(|name| name.starts_with(&format!("{BODIES}{upload}/"))).unwrap();
+            let order = Vec::from_iter(upload.split('-').map(|number| number.parse::<u64>().unwrap()));
+            if read(first).await.starts_with(body) {
+                seeds.extend(read(seal).await.first_chunk().map(|seed| (order, *seed)));
+            }
+        }
+    }
+    seeds.into_iter().max().map(|(_, seed)| Seed::insecure(seed))
 }
 
 /// Proves a batch in this process, with no fault. Returns its public inputs and its proof as a receipt has them, and

@@ -85,6 +85,7 @@ mod stored;
 mod strangers;
 mod streaming;
 mod support;
+mod syncs;
 mod takeover;
 mod tokens;
 mod upload;

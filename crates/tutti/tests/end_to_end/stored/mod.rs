@@ -11,6 +11,7 @@
 mod answers;
 mod before_queues;
 mod circom;
+mod folders;
 mod left_over;
 mod mistakes;
 
