@@ -44,7 +44,7 @@ pub(crate) fn open_ledger(options: &Options, tls: &Tls, partials: Arc<Partials>)
     let archive: Arc<dyn Store> = match &options.archive {
         Some(place) => {
             check_archive_apart(place, &options.data_dir)?;
-            tutti_store::open(place, tutti_keys::open_object_store)?
+            tutti_store::open_to_serve(place, tutti_keys::open_object_store)?
         }
         None => Arc::new(tutti_members::Client::new(options.ledger.clone(), tls.clone())),
     };

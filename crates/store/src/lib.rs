@@ -37,7 +37,7 @@ pub use self::bucket::Bucket;
 pub use self::folder::{Folder, Space};
 pub use self::memory::Memory;
 pub use self::page::Page;
-pub use self::place::{PlaceError, open};
+pub use self::place::{PlaceError, open, open_to_serve};
 pub use self::race::{RaceError, race, race_as};
 
 /// The names of the objects that hold batches' bodies begin with this.

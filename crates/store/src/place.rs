@@ -28,11 +28,27 @@ pub fn open<E: Display>(
     place: &str,
     client_of: impl FnOnce(&str) -> Result<(Arc<dyn ObjectStore>, Path), E>,
 ) -> Result<Arc<dyn Store>, PlaceError> {
+    open_with(place, client_of, |root| Folder::new(root))
+}
+
+/// The same, for a coordinator, whose first write may be a takeover.
+pub fn open_to_serve<E: Display>(
+    place: &str,
+    client_of: impl FnOnce(&str) -> Result<(Arc<dyn ObjectStore>, Path), E>,
+) -> Result<Arc<dyn Store>, PlaceError> {
+    open_with(place, client_of, |root| Folder::new(root).syncing_ahead())
+}
+
+fn open_with<E: Display>(
+    place: &str,
+    client_of: impl FnOnce(&str) -> Result<(Arc<dyn ObjectStore>, Path), E>,
+    folder_at: fn(&str) -> Folder,
+) -> Result<Arc<dyn Store>, PlaceError> {
     match place.split_once("://") {
         None if place.is_empty() || place.starts_with('~') || place.starts_with("s3:") => {
             Err(PlaceError::Mistyped(place.into()))
         }
-        None => Ok(Arc::new(Folder::new(place))),
+        None => Ok(Arc::new(folder_at(place))),
         Some(("s3", "")) => Err(PlaceError::Mistyped(place.into())),
         Some(("s3", _)) => {
             let (client, prefix) = client_of(place).map_err(|error| PlaceError::Client(error.to_string()))?;

@@ -39,7 +39,8 @@ const NAMES_IN_A_JOB: usize = 128;
 pub struct Folder {
     objects: Arc<Objects>,
     threads: Arc<Threads>,
-    has_begun_to_sync: AtomicBool,
+    /// Whether the next read of the ledger begins the sync of what the folder has inherited.
+    syncs_ahead: AtomicBool,
 }
 
 impl Folder {
@@ -54,11 +55,16 @@ impl Folder {
     pub fn of_mirror(root: impl Into<PathBuf>) -> Self {
         let objects = Objects::new(root.into(), true);
         let _no_spares_until_marked = Root::open(&objects.root).and_then(|root| objects.mark_label(&root));
-        Self::of(objects)
+        Self::of(objects).syncing_ahead()
+    }
+
+    /// The first write waits for the sync of all that was here before. A standby's is its takeover, so it syncs that early.
+    pub(crate) fn syncing_ahead(self) -> Self {
+        Self { syncs_ahead: AtomicBool::new(true), ..self }
     }
 
     fn of(objects: Objects) -> Self {
-        Self { objects: Arc::new(objects), threads: Threads::new(), has_begun_to_sync: AtomicBool::new(false) }
+        Self { objects: Arc::new(objects), threads: Threads::new(), syncs_ahead: AtomicBool::new(false) }
     }
 
     /// As [`Folder::new`], but it makes `root`, and the folders above it, if they are missing. It blocks.
@@ -111,10 +117,9 @@ impl Store for Folder {
 
     async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault> {
         let found = self.run(name, Objects::get).await?;
-        // Begun now, the sync does not hold up a standby's first write, which is its takeover.
-        if found.is_some() && name.starts_with(CHAIN) && !self.has_begun_to_sync.swap(true, Ordering::Relaxed) {
+        if found.is_some() && name.starts_with(CHAIN) && self.syncs_ahead.swap(false, Ordering::Relaxed) {
             let objects = self.objects.clone();
-            in_background(move || objects.sync_ahead(&Root::open(&objects.root)?));
+            in_background(move || objects.sync_inherited(&Root::open(&objects.root)?));
         }
         Ok(found.map(Bytes::from))
     }

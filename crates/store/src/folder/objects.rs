@@ -42,12 +42,7 @@ impl Objects {
         root.sync_names(CHAIN, &self.synced)
     }
 
-    /// Does what the first write would, unless a mere reader would thereby change the folder.
-    pub fn sync_ahead(&self, root: &Root) -> io::Result<()> {
-        if self.is_mirror || !root.has_folder(SPARES)? { self.sync_inherited(root) } else { Ok(()) }
-    }
-
-    fn sync_inherited(&self, root: &Root) -> io::Result<()> {
+    pub fn sync_inherited(&self, root: &Root) -> io::Result<()> {
         self.inherited.sync(root, self.is_mirror)
     }
 
