@@ -77,6 +77,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 
 | Scheduling | Because | The price |
 |---|---|---|
+| [Early work waits while sealed batches fill the fleet, and starts at its home](sealed-work-first.md) | in the simulator, the largest rollup then waits up to 0.4 s less | the gaps between rounds stay empty |
 | [Only a batch with another behind it saves cores, and a slow zone is dropped at once](tail.md) | in the simulator, 19 seeds of 20 then keep every wait within 10 s on 72 machines | no margin: the other takes 10.13 s |
 | [A crowded fleet works for throughput, and small batches pass a large one](slowest-batches.md) | in the simulator, 15 of 16 queues then keep 12 s through the loss of a zone | the largest rollup waits up to 38 s |
 | [Rollups share a fleet, earliest deadline first](queues.md) | one rollup leaves a large fleet idle most of the time | about 1,500 lines, and only one large set of keys is warm |

@@ -1,6 +1,6 @@
 # The scheduler's rules in full
 
-This is the scheduler as of `2e430442`, with every rule and the module that holds it. [The manual's page](../docs/internals/scheduling.md) is the short account that is kept current.
+This is the scheduler as of `2e430442`, with every rule and the module that holds it. [The manual's page](../docs/internals/scheduling.md) is the short account that is kept current, and [four rules have changed since](sealed-work-first.md).
 
 A proof has five rounds, and each round ends when its last slice does. So the wait for a proof is set by whichever
 machine is slowest, or has stopped, in each round. This page explains how the leader keeps that from mattering.

@@ -79,7 +79,7 @@ Homes follow each worker's *usual* pace, which was meant to cover a batch. It co
 In the simulator, that took the row in bold above to 9.16 and 9.70 s, and a batch's stand-ins from 434 to 344. Making levelling prefer to give away slices that are not at home gained nothing there (9.22, 9.97), and was dropped.
 
 **Wrong guess: that this would keep the slices at home.** On 72 machines, 25% still began elsewhere from one calm batch to the next, and 25 to 55% while a zone failed. That count includes levelling's early moves, and we did not separate those from changes of home.
-So the change has no proven gain on real machines, and the 5 to 7% that the copies could save is still to be had. The simulator cannot show it, since a new home is warm there at once. Model that first.
+So the change has no proven gain on real machines, and the 5 to 7% that the copies could save is still to be had. The simulator cannot show it, since a new home is warm there at once. Model that first. [It has since shown](sealed-work-first.md) that levelling moved them.
 
 With both changes, 20 seeds that nothing was tuned on (`--from 4000`) kept every wait within 10 s: the worst was 8.4 s on the usual cores, and 9.97 s on cores 1.1 times as slow.
 
