@@ -9,11 +9,11 @@
 **Fix.** A cold start waits if the best log lacks an entry that most members took in its own term, since Raft allows no such log. It also waits if most members have another label. The status names the odd member.
 The members do not choose the majority's log by themselves: the first to pass its check raises its term, which destroys the evidence that the others need.
 
-**Test.** `one_disk_of_a_later_branch_overwrites_no_others` and `without_identities_one_later_label_does_not_beat_two`.
+That first fix could not see into a snapshot. It missed a fork if the odd disk's snapshot reached beyond the others' logs, if the others had voted since their last entry, or if both branches ended in one term.
+So a catalogue now remembers its last 1,024 terms, each with the random call of its first write, and each entry says how far the log was committed. A cold start waits if most logs show a committed entry that the best one lacks.
 
-**Cost.** An operator must mount the disk, or move a folder aside. No format changes.
+**Test.** `one_disk_of_a_later_branch_overwrites_no_others`, `one_disk_with_a_snapshot_of_a_longer_branch_overwrites_no_others` and `without_identities_one_later_label_does_not_beat_two`.
 
-## Still open
+**Cost.** An operator must mount the disk, or move a folder aside. The terms take up to 30 kB of a snapshot, in the journal's format 2.
 
-The fork goes unseen if the odd disk's snapshot reaches beyond the others' logs, if the others have voted since their last entry, or if both branches ended in one term. A member that joins a running leader of another branch does not see it either.
-A cure needs each cold start to commit a name for its branch, with its parents' names.
+**What it cannot see.** A fork from before format 2, or from over 1,024 terms ago, is judged as by the first fix. A member that joins a running leader of another branch follows it: most disks are then of that branch, which is an archive that forgets.

@@ -7,7 +7,7 @@ use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures::stream::{self, FuturesUnordered, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -15,8 +15,10 @@ use tutti_store::{Endpoint, Fault};
 
 use crate::catalogue::Entry;
 use crate::disk::{Disk, WatchedDisk};
+use crate::pages::LINES_PER_PAGE;
 
-const CLOCKS_READ_EVERY: Duration = Duration::from_millis(100);
+const FILES_AT_ONCE_MAX: usize = 8;
+pub const CLOCKS_READ_EVERY: Duration = Duration::from_millis(100);
 /// A longer step of a clock may be a machine that was resumed from a snapshot, with an older disk and memory.
 const CLOCK_STEP_MAX: Duration = Duration::from_secs(2);
 
@@ -32,6 +34,10 @@ pub trait Machine: Send + Sync {
     fn random(&self) -> u64;
     /// Tells an observer of an entry that the member takes to be committed.
     fn applied(&self, _entry: &Entry) {}
+    /// How many lines fill a page of the shelf.
+    fn lines_per_page(&self) -> usize {
+        LINES_PER_PAGE
+    }
 }
 
 pub struct Boot {
@@ -101,7 +107,15 @@ impl Boot {
 
     /// `None` if the file cannot be asked for now.
     pub async fn read(&self, name: String) -> Option<Result<Bytes, Unreadable>> {
-        match self.fenced(self.disk.call(|disk| async move { disk.files().get(&name).await })).await? {
+        self.found(self.fenced(self.disk.call(|disk| async move { disk.files().get(&name).await })).await?)
+    }
+
+    pub async fn read_part(&self, name: String, offset: u64, length: u64) -> Option<Result<Bytes, Unreadable>> {
+        self.found(self.fenced(self.disk.call(|disk| async move { disk.read(&name, offset, length).await })).await?)
+    }
+
+    fn found(&self, read: Result<Option<Bytes>, Fault>) -> Option<Result<Bytes, Unreadable>> {
+        match read {
             Ok(Some(bytes)) => Some(Ok(bytes)),
             Ok(None) | Err(Fault::Damaged) => Some(Err(Unreadable)),
             Err(fault) => self.fail(fault),
@@ -112,8 +126,12 @@ impl Boot {
         self.on_disk(|disk| async move { disk.files().put(&name, bytes).await }).await
     }
 
-    pub async fn delete(&self, name: String) -> Option<()> {
-        self.on_disk(|disk| async move { disk.files().delete(&name).await }).await
+    pub async fn delete(&self, names: Vec<String>) -> Option<()> {
+        if names.is_empty() { Some(()) } else { self.on_disk(|disk| async move { disk.delete(names).await }).await }
+    }
+
+    pub async fn link(&self, names: Vec<(String, String)>) -> Option<Vec<bool>> {
+        self.on_disk(|disk| async move { disk.link(names).await }).await
     }
 
     /// A failure ends the boot, since nobody knows what the disk holds after it.
@@ -137,6 +155,12 @@ impl Boot {
 
 /// A file is absent, or the disk cannot read it.
 pub struct Unreadable;
+
+/// Works on a few files at a time, until all are done or one fails.
+pub async fn for_each<T, F: Future<Output = Option<()>>>(items: Vec<T>, work: impl Fn(T) -> F) -> Option<()> {
+    let done = stream::iter(items).map(work).buffer_unordered(FILES_AT_ONCE_MAX);
+    done.map(|done| done.ok_or(())).try_collect::<()>().await.ok()
+}
 
 /// The first of the attempts that succeeds. Each begins once the one before has failed, or has taken `stagger`.
 pub async fn hedge<T>(attempts: Vec<impl Future<Output = Option<T>>>, stagger: Duration) -> Option<T> {

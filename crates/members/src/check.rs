@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use futures::future::{FutureExt, join_all, select_all};
 use tokio::time::sleep;
-use tutti_store::BODIES;
+use tutti_store::{BODIES, Fault};
 
 use crate::boot::Boot;
 use crate::catalogue::{Catalogue, Value, Vote, blobs_of};
-use crate::files::Files;
+use crate::files::{Files, Home};
 use crate::journal::{Journal, Log};
 use crate::lineage::{self, Lineage};
-use crate::message::{Reply, Request};
+use crate::message::{Reply, Request, UNREADABLE_REQUEST};
+use crate::pages::{Miss, Walk};
 use crate::peer;
+use crate::shelf::Shelf;
 use crate::status::Role;
 use crate::storage::Storage;
 
@@ -33,10 +35,12 @@ const OTHERS_FORK: &str = "another member's disk has the latest term, but lacks 
 const UNREADABLE: &str = "its journal cannot be read. If its disk is damaged for good, move this member's folder aside, and \
                           restart it";
 const OTHERS_UNREADABLE: &str = "most members' journals cannot be read. This member's is sound, so keep its folder";
+const OTHER_RELEASE: &str = "another member runs another release. Start this release on every member, without waiting for \
+                             this one";
 
 /// Gives the member a log that holds all that it may have acknowledged, and a term as high as any in which it may have
 /// voted. `None` if the check must be tried again.
-pub async fn start_check(storage: &Storage, files: &Arc<Files>) -> Option<()> {
+pub async fn start_check(storage: &Storage, files: &Arc<Files>, shelf: &Shelf) -> Option<()> {
     let Storage { boot, journal, catalogue } = storage;
     let warm = select_all(boot.others().map(|to| Box::pin(keep_trying(move || ask_leader(boot, to)))));
     let cold = sleep(COLD_AFTER).then(|()| keep_trying(|| ask_everyone(boot, journal)));
@@ -50,7 +54,7 @@ pub async fn start_check(storage: &Storage, files: &Arc<Files>) -> Option<()> {
     match journal.readable_log() {
         None if chosen.is_blank() => wait(boot, journal, UNREADABLE).await?,
         Some(own) if Lineage::of(&own).has_another_ledger_than(chosen) => match chosen.has_ledger() {
-            true => set_aside(boot, &own).await?,
+            true => set_aside(boot, files, &own).await?,
             false => wait(boot, journal, SPARES_LEDGER).await?,
         },
         _ => {}
@@ -60,8 +64,10 @@ pub async fn start_check(storage: &Storage, files: &Arc<Files>) -> Option<()> {
     log.vote = Some(Vote::new(term, boot.number));
     // A full disk needs the room before it can fetch.
     *catalogue.lock() = Catalogue::clone(&log.snapshot);
-    files.sweep(term).await?;
-    files.fetch_all(log.snapshot.blobs().iter().copied().chain(blobs_of(log.entries.values())).collect()).await?;
+    files.sweep(term, &shelf.whole()).await?;
+    // The journal takes nothing until it is replaced.
+    files.fetch_all([log.snapshot.named_blobs(), blobs_of(log.entries.values())].concat(), |_| Home::File).await?;
+    shelf.fill(log.snapshot.shelf()).await?;
     let entry = log.end().index;
     journal.reset(log).await?;
     tracing::info!(kind, term, entry, "the start check has passed");
@@ -81,17 +87,32 @@ async fn wait<T>(boot: &Boot, journal: &Journal, why: &'static str) -> Option<T>
 }
 
 /// Copies a ledger into a folder that has an archive's layout. Bodies are left out, since nothing would ever delete them there.
-async fn set_aside(boot: &Boot, log: &Log) -> Option<()> {
+async fn set_aside(boot: &Boot, files: &Files, log: &Log) -> Option<()> {
     let catalogue = log.applied();
     let folder = format!("set-aside-{:x}-{:x}", catalogue.applied.leader_id.term, catalogue.applied.index);
     tracing::warn!(folder, "the other members have another catalogue; this disk's ledger is being set aside");
-    for name in catalogue.names("", None).filter(|name| !name.starts_with(BODIES)) {
-        let bytes = match catalogue.get(name)? {
-            Value::Inline(bytes) => Some(bytes),
-            Value::Blob(blob) => boot.read(blob.file()).await?.ok(),
+    let copy = async |name: &str, value| {
+        let bytes = match value {
+            Value::Inline(bytes) => bytes,
+            Value::Blob(blob) => match files.read_own(blob).await {
+                Ok(bytes) | Err(Miss::Lost(Some(bytes))) => bytes,
+                Err(miss) => return (miss != Miss::Unknown).then_some(()),
+            },
         };
-        if let Some(bytes) = bytes {
-            boot.write(format!("{folder}/{name}"), bytes).await?;
+        boot.write(format!("{folder}/{name}"), bytes).await
+    };
+    let mut walk = Walk::new(catalogue.shelf().clone());
+    loop {
+        match walk.next(files, "").await {
+            Ok(Some(it)) if !catalogue.recent().contains_key(&it.name) => copy(&it.name, Value::Blob(it.blob)).await?,
+            Ok(None) => break,
+            Err(Miss::Unknown) => return None,
+            _ => {}
+        }
+    }
+    for (name, recent) in Vec::from_iter(catalogue.recent_from("", "")) {
+        if let Some(value) = recent.value.clone().filter(|_| !name.starts_with(BODIES)) {
+            copy(name, value).await?;
         }
     }
     Some(())
@@ -117,8 +138,8 @@ async fn ask_leader(boot: &Boot, to: u8) -> Option<(Log, u64)> {
 /// A write could move from a member that has not reported yet to one that has, and the first could then lose it in a
 /// restart. So each member is first asked only for its boot, and nobody may restart between the two rounds.
 async fn ask_everyone(boot: &Boot, own: &Journal) -> Option<(Log, u64)> {
-    let (boots, _) = reports(boot, false).await?;
-    let (_, logs) = reports(boot, true).await.filter(|(again, _)| *again == boots)?;
+    let (boots, _) = reports(boot, own, false).await?;
+    let (_, logs) = reports(boot, own, true).await.filter(|(again, _)| *again == boots)?;
     let logs = boot.others().zip(logs).chain([(boot.number, own.surviving_log())]);
     let (numbers, logs): (Vec<u8>, Vec<Log>) = logs.filter_map(|(number, log)| Some((number, log?))).unzip();
     if logs.len() <= usize::from(boot.members / 2) {
@@ -126,7 +147,7 @@ async fn ask_everyone(boot: &Boot, own: &Journal) -> Option<(Log, u64)> {
     }
     let lineages = Vec::from_iter(logs.iter().map(Lineage::of));
     let Some(belongs) = lineage::of_commonest_ledger(&lineages) else { return wait(boot, own, TWO_LEDGERS).await };
-    let best = (0..logs.len()).filter(|&it| belongs[it]).max_by_key(|&it| logs[it].end())?;
+    let best = (0..logs.len()).filter(|&it| belongs[it]).max_by_key(|&it| (logs[it].end(), logs[it].purged))?;
     let peers = Vec::from_iter((0..logs.len()).filter(|&it| belongs[it]).map(|it| &logs[it]));
     if lineage::has_forked_from_most(&logs[best], &peers, boot.members) {
         return wait(boot, own, if numbers[best] == boot.number { OWN_FORK } else { OTHERS_FORK }).await;
@@ -145,12 +166,13 @@ async fn ask_everyone(boot: &Boot, own: &Journal) -> Option<(Log, u64)> {
         0 => boot.machine.clocks()[0].as_millis() as u64,
         term => term,
     };
-    Some((logs.into_iter().nth(best)?, term))
+    Some((logs.into_iter().nth(best)?.compacted(), term))
 }
 
-async fn reports(boot: &Boot, with_log: bool) -> Option<(Vec<u64>, Vec<Option<Log>>)> {
-    let ask = async |to| match peer::call(boot, to, Request::Report { with_log }).await? {
-        Reply::Report { boot, log } => Some((boot, log)),
+async fn reports(boot: &Boot, own: &Journal, with_log: bool) -> Option<(Vec<u64>, Vec<Option<Log>>)> {
+    let ask = async |to| match peer::try_call(boot, to, Request::Report { with_log }).await? {
+        Ok(Reply::Report { boot, log }) => Some((boot, log)),
+        Err(Fault::Down(why)) if why == UNREADABLE_REQUEST => wait(boot, own, OTHER_RELEASE).await,
         _ => None,
     };
     join_all(boot.others().map(&ask)).await.into_iter().collect()

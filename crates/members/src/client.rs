@@ -9,18 +9,18 @@ use bytes::Bytes;
 use futures::future::{FutureExt, join_all, select_all};
 use tokio::time::{Instant, sleep, timeout};
 use tutti_store::remote::{FRAME_BYTES_MAX, Remote, Tls};
-use tutti_store::{Endpoint, Fault, Page, Store};
+use tutti_store::{Committed, Endpoint, Fault, Page, Store};
 
 use crate::boot::hedge;
-use crate::catalogue::{LABEL, Writer};
+use crate::catalogue::{INLINE_PREFIXES, Writer};
 use crate::message::{Envelope, Reply, Request};
 use crate::status::{Role, Standing, Status};
 
-/// The log's small objects stay in the catalogue. They are few, since packs replace them.
-const INLINE_PREFIXES: [&str; 3] = [LABEL, "chain/eras/", "chain/log/"];
+/// Larger objects of the log are blobs too.
 const INLINE_BYTES_MAX: usize = 16 << 10;
 /// It leaves room in a frame for the envelope.
 const OBJECT_BYTES_MAX: usize = FRAME_BYTES_MAX - 1024;
+const DELETES_PER_REQUEST: usize = 1024;
 /// If the last leader has not answered by now, the others are asked whether they lead.
 const HEDGE_AFTER: Duration = Duration::from_millis(50);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(15);
@@ -120,15 +120,23 @@ impl Client {
     }
 
     async fn write(&self, name: &str, bytes: Bytes, replaces: bool) -> Result<bool, Fault> {
-        if name.len() + bytes.len() > OBJECT_BYTES_MAX {
+        let is_inline = bytes.len() <= INLINE_BYTES_MAX && INLINE_PREFIXES.iter().any(|it| name.starts_with(it));
+        let writer = self.writer(name.len() + bytes.len(), replaces)?;
+        self.change(Request::Write { name: name.into(), bytes, is_inline, writer }).await
+    }
+
+    /// Begins a call that writes so many bytes.
+    fn writer(&self, bytes: usize, replaces: bool) -> Result<Writer, Fault> {
+        if bytes > OBJECT_BYTES_MAX {
             return Err(Fault::Down(format!("the members take no object of over {OBJECT_BYTES_MAX} bytes")));
         }
-        let is_inline = bytes.len() <= INLINE_BYTES_MAX && INLINE_PREFIXES.iter().any(|it| name.starts_with(it));
-        let writer = Writer { call: self.next_call.fetch_add(1, Ordering::Relaxed), replaces };
-        match self.ask(Request::Write { name: name.into(), bytes, is_inline, writer }).await? {
+        Ok(Writer { call: self.next_call.fetch_add(1, Ordering::Relaxed), replaces })
+    }
+
+    async fn change(&self, request: Request) -> Result<bool, Fault> {
+        match self.ask(request).await? {
             Reply::Done(has_written) => Ok(has_written),
-            Reply::Full => Err(Fault::Full),
-            _ => Err(unfitting()),
+            reply => Err(fault_in(reply)),
         }
     }
 }
@@ -147,8 +155,7 @@ impl Store for Client {
         match self.ask(Request::Get(name.into())).await? {
             Reply::Bytes(bytes) => Ok(Some(bytes)),
             Reply::Absent => Ok(None),
-            Reply::Lost => Err(Fault::Damaged),
-            _ => Err(unfitting()),
+            reply => Err(fault_in(reply)),
         }
     }
 
@@ -156,12 +163,17 @@ impl Store for Client {
         self.list_page(Page::all(prefix), Duration::MAX).await
     }
 
+    async fn list_within(&self, prefix: &str, silence_max: Duration) -> Result<Vec<String>, Fault> {
+        self.list_page(Page::all(prefix), silence_max).await
+    }
+
     async fn list_page(&self, page: Page<'_>, silence_max: Duration) -> Result<Vec<String>, Fault> {
         let (mut all, mut after) = (Vec::new(), (page.after > page.prefix).then(|| page.after.to_owned()));
         loop {
             let reply = timeout(silence_max, self.ask(Request::List { prefix: page.prefix.into(), after })).await;
-            let Reply::Names { names, has_more } = reply.map_err(|_| Fault::silent_for(silence_max))?? else {
-                return Err(unfitting());
+            let (names, has_more) = match reply.map_err(|_| Fault::silent_for(silence_max))?? {
+                Reply::Names { names, has_more } => (names, has_more),
+                reply => return Err(fault_in(reply)),
             };
             after = names.last().cloned();
             all.extend(names.into_iter().filter(|name| page.spans(name)).take(page.names_max - all.len()));
@@ -172,10 +184,27 @@ impl Store for Client {
     }
 
     async fn delete(&self, name: &str) -> Result<(), Fault> {
-        match self.ask(Request::Delete(name.into())).await? {
-            Reply::Done(_) => Ok(()),
-            _ => Err(unfitting()),
+        self.change(Request::Delete(name.into())).await.map(drop)
+    }
+
+    async fn stage(&self, name: &str, bytes: Bytes) -> Result<bool, Fault> {
+        let writer = self.writer(name.len() + bytes.len(), false)?;
+        self.change(Request::Stage { name: name.into(), bytes, writer }).await
+    }
+
+    async fn commit(&self, _: &str, staged: Vec<String>, parts: Vec<(String, Bytes)>) -> Result<Committed, Fault> {
+        let writer = self.writer(parts.iter().map(|(name, bytes)| name.len() + bytes.len()).sum(), false)?;
+        match self.ask(Request::Commit { staged, parts, writer }).await? {
+            Reply::Committed(committed) => Ok(committed),
+            reply => Err(fault_in(reply)),
         }
+    }
+
+    async fn delete_all(&self, names: Vec<String>) -> Result<(), Fault> {
+        for names in names.chunks(DELETES_PER_REQUEST) {
+            self.change(Request::DeleteAll(names.into())).await?;
+        }
+        Ok(())
     }
 }
 
@@ -189,10 +218,14 @@ pub async fn probe(address: String, tls: Tls) -> Result<(), String> {
 fn standing_in(reply: Result<Reply, Fault>) -> Result<Standing, String> {
     match reply.map_err(|fault| fault.to_string())? {
         Reply::Standing(standing) => Ok(standing),
-        _ => Err(unfitting().to_string()),
+        reply => Err(fault_in(reply).to_string()),
     }
 }
 
-fn unfitting() -> Fault {
-    Fault::Down("a member's answer does not fit the request".into())
+fn fault_in(reply: Reply) -> Fault {
+    match reply {
+        Reply::Full => Fault::Full,
+        Reply::Lost => Fault::Damaged,
+        _ => Fault::Down("a member's answer does not fit the request".into()),
+    }
 }

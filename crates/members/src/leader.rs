@@ -1,106 +1,137 @@
-//! What a member does while it leads: writes, reads, and handing over.
+//! What a member does while it leads: writes, reads, and shelving names.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::try_join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use openraft::ReadPolicy;
-use openraft::async_runtime::WatchReceiver;
-use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout};
-use tutti_store::BODIES;
+use tokio::time::sleep;
+use tutti_store::Committed;
 
-use crate::boot::hedge;
-use crate::catalogue::{Blob, Catalogue, Change, Command, IDENTITY, LABEL, Serial, Value, Writer};
-use crate::files::{Files, Found};
-use crate::message::{Reply, Request};
-use crate::peer;
-use crate::status::Role;
+use crate::blob::Line;
+use crate::catalogue::{Catalogue, Change, IDENTITY, LABEL, Seen, Value, Writer, is_lasting};
+use crate::files::{Anywhere, Files, Home};
+use crate::message::Reply;
+use crate::pages::{self, Binder, Miss, Walk};
+use crate::proposals::{Proposals, Upload};
+use crate::pushes::Pushes;
 use crate::storage::{Raft, Storage};
 
 const UPLOADS_AT_ONCE_MAX: usize = 16;
-const NAMES_PER_PAGE: usize = 4096;
-/// A leader whose disk has taken this long over one call hands over to a member whose disk has not.
-const DISK_DELAY_MAX: Duration = Duration::from_millis(400);
-/// If nobody else has been elected by now, a silent leader speaks again.
-const SILENCE_MAX: Duration = Duration::from_secs(1);
-const WATCH_EVERY: Duration = Duration::from_millis(20);
+const NAMES_PER_REPLY: usize = 4096;
+const SHELVE_EVERY: Duration = Duration::from_secs(1);
 
 pub struct Leader {
     pub raft: Raft,
-    storage: Storage,
+    pub storage: Storage,
+    pub proposals: Proposals,
     files: Arc<Files>,
-    uploads: Mutex<Uploads>,
+    pushes: Arc<Pushes>,
     upload_places: Semaphore,
 }
 
-#[derive(Default)]
-struct Uploads {
-    next: u64,
-    unfinished: BTreeSet<u64>,
+/// Why a request was not carried out.
+pub enum Refusal {
+    NotNow,
+    /// It is for a body, and too few members have room.
+    Full,
+    /// No member has the object, or a page of the shelf that leads to it.
+    Lost,
 }
 
-/// Keeps the floor from passing a blob that is on its way into the log.
-struct Upload<'a>(&'a Mutex<Uploads>, u64);
+type Result<T> = std::result::Result<T, Refusal>;
 
-impl<'a> Upload<'a> {
-    fn begin(all: &'a Mutex<Uploads>) -> Self {
-        let mut uploads = all.lock();
-        let number = uploads.next;
-        uploads.next += 1;
-        uploads.unfinished.insert(number);
-        Self(all, number)
-    }
-}
-
-impl Drop for Upload<'_> {
-    fn drop(&mut self) {
-        self.0.lock().unfinished.remove(&self.1);
+impl From<Refusal> for Reply {
+    fn from(refusal: Refusal) -> Self {
+        match refusal {
+            Refusal::NotNow => Self::NotNow,
+            Refusal::Full => Self::Full,
+            Refusal::Lost => Self::Lost,
+        }
     }
 }
 
 impl Leader {
-    pub fn new(raft: Raft, storage: Storage, files: Arc<Files>) -> Self {
-        Self { raft, storage, files, uploads: Mutex::default(), upload_places: Semaphore::new(UPLOADS_AT_ONCE_MAX) }
+    pub fn new(raft: Raft, storage: Storage, files: Arc<Files>, pushes: Arc<Pushes>) -> Self {
+        let proposals = Proposals::new(raft.clone(), storage.catalogue.clone(), files.clone());
+        Self { raft, storage, proposals, files, pushes, upload_places: Semaphore::new(UPLOADS_AT_ONCE_MAX) }
     }
 
-    pub async fn write(&self, name: String, bytes: Bytes, is_inline: bool, writer: Writer) -> Option<Reply> {
+    pub async fn write(&self, name: String, bytes: Bytes, is_inline: bool, writer: Writer) -> Result<Reply> {
+        if !is_inline || is_lasting(&name) {
+            let (change, _upload) = self.upload(name, bytes, writer).await?;
+            return self.propose(vec![change]).await;
+        }
         self.give_identity(&name).await?;
-        if is_inline {
-            return self.propose(Change::Write(name.into(), Value::Inline(bytes), writer)).await;
+        self.propose(vec![Change::Write(name.into(), Value::Inline(bytes), writer, None)]).await
+    }
+
+    /// Writes the last parts of a body with one entry, which takes the staged ones along.
+    pub async fn commit(&self, mut staged: Vec<String>, parts: Vec<(String, Bytes)>, writer: Writer) -> Result<Reply> {
+        let uploads = parts.into_iter().map(|(name, bytes)| self.upload(name, bytes, writer));
+        let (changes, _uploads): (_, Vec<_>) = try_join_all(uploads).await?.into_iter().unzip();
+        let are_new = self.proposals.propose(changes).await.ok_or(Refusal::NotNow)?;
+        let catalogue = self.storage.catalogue.lock();
+        staged.retain(|name| catalogue.recent().get(&**name).is_none_or(|recent| recent.value.is_none()));
+        Ok(Reply::Committed(Committed { are_new, lacking: staged }))
+    }
+
+    pub async fn stage(&self, name: String, bytes: Bytes, writer: Writer) -> Result<Reply> {
+        let (change, upload) = self.upload(name, bytes, writer).await?;
+        self.proposals.stage(change, upload).await.map(|()| Reply::Done(true)).ok_or(Refusal::NotNow)
+    }
+
+    pub async fn delete(&self, name: String) -> Result<Reply> {
+        self.propose(vec![self.deletion(name).await?]).await
+    }
+
+    pub async fn delete_all(&self, names: Vec<String>) -> Result<Reply> {
+        let mut changes = Vec::new();
+        for name in names {
+            changes.push(self.deletion(name).await?);
         }
-        let term = self.own_term()?;
-        let place = self.upload_places.acquire().await;
-        let upload = Upload::begin(&self.uploads);
-        let blob = Blob::of(Serial { term, number: upload.1 }, &bytes);
-        let _kept = self.files.keep(blob, bytes.clone());
-        if !self.spread(blob, bytes, name.starts_with(BODIES)).await? {
-            return Some(Reply::Full);
-        }
-        drop(place);
-        self.propose(Change::Write(name.into(), Value::Blob(blob), writer)).await
+        self.proposals.delete_soon(changes).await.map(|()| Reply::Done(true)).ok_or(Refusal::NotNow)
+    }
+
+    async fn deletion(&self, name: String) -> Result<Change> {
+        let seen = self.see(&name).await?;
+        Ok(Change::Delete(name.into(), seen))
+    }
+
+    /// The reply says whether any change wrote.
+    async fn propose(&self, changes: Vec<Change>) -> Result<Reply> {
+        Ok(Reply::Done(self.proposals.propose(changes).await.ok_or(Refusal::NotNow)?.contains(&true)))
     }
 
     /// Has an identity committed, if the catalogue lacks one, and has a label or is about to get it.
-    async fn give_identity(&self, name: &str) -> Option<()> {
+    async fn give_identity(&self, name: &str) -> Result<()> {
         let has = |name| self.storage.catalogue.lock().call_of(name).is_some();
         if !has(IDENTITY) && (name == LABEL || has(LABEL)) {
             let writer = Writer { call: self.storage.boot.machine.random(), replaces: false };
-            self.propose(Change::Write(IDENTITY.into(), Value::Inline(Bytes::new()), writer)).await?;
+            self.propose(vec![Change::Write(IDENTITY.into(), Value::Inline(Bytes::new()), writer, None)]).await?;
         }
-        Some(())
+        Ok(())
     }
 
-    /// Puts a blob on this disk and on most, before Raft hears of it, so that no entry waits behind its bytes.
-    /// False if it is a body, and too few members have room.
-    async fn spread(&self, blob: Blob, bytes: Bytes, is_body: bool) -> Option<bool> {
-        let (boot, began) = (&self.storage.boot, Instant::now());
-        let is_short = is_body && !self.files.has_room_for_body(blob).await?;
-        let push = |to| peer::call(boot, to, Request::Push { blob, bytes: bytes.clone(), is_body });
+    /// Spreads a blob, and returns the change that would name it.
+    async fn upload(&self, name: String, bytes: Bytes, writer: Writer) -> Result<(Change, Upload)> {
+        self.give_identity(&name).await?;
+        let upload = self.proposals.begin_upload(self.proposals.own_term().ok_or(Refusal::NotNow)?, bytes);
+        self.spread(&upload, Home::of(&name)).await?;
+        let seen = self.see(&name).await?;
+        Ok((Change::Write(name.into(), Value::Blob(upload.blob), writer, seen), upload))
+    }
+
+    /// Puts a blob on this disk and on most, before Raft hears of it, so that no entry waits for its bytes to travel.
+    async fn spread(&self, upload: &Upload, home: Home) -> Result<()> {
+        let (boot, blob, is_body) = (&self.storage.boot, upload.blob, home == Home::Journal);
+        let _place = self.upload_places.acquire().await;
+        let is_short = is_body && !self.files.has_room_for_body(blob).await.ok_or(Refusal::NotNow)?;
+        let push = |to| self.pushes.push(to, blob, upload.bytes.clone(), is_body);
         let mut pushes: FuturesUnordered<_> = boot.others().map(push).collect();
         let on_most = async {
             let (mut taken, mut full) = (u8::from(!is_short), u8::from(is_short));
@@ -109,113 +140,134 @@ impl Leader {
                     Some(Some(Reply::Done(_))) => taken += 1,
                     Some(Some(Reply::Full)) => full += 1,
                     Some(_) => {}
-                    None => return (full > 0).then_some(false),
+                    None => return Err(if full > 0 { Refusal::Full } else { Refusal::NotNow }),
                 }
             }
-            Some(taken > full)
+            if taken > full { Ok(()) } else { Err(Refusal::Full) }
         };
         // A leader that is short of room dips into its reserve only for a body that most members have taken.
-        let early = async { if is_short { None } else { self.files.write(blob, bytes.clone()).await } };
-        let (is_on_most, written) = futures::join!(on_most, early);
-        if !is_on_most? {
-            return Some(false);
-        }
+        let write = || self.files.write(blob, upload.bytes.clone(), home);
+        let (on_most, written) = futures::join!(on_most, async { if is_short { None } else { write().await } });
+        on_most?;
         if written.is_none() {
-            self.files.write(blob, bytes.clone()).await?;
+            write().await.ok_or(Refusal::NotNow)?;
         }
-        // A member that gets the entry first must fetch the blob, and the entries behind it wait. So the rest get as long again.
-        timeout(began.elapsed(), pushes.count()).await.ok();
-        Some(true)
+        Ok(())
     }
 
-    pub async fn propose(&self, change: Change) -> Option<Reply> {
-        let term = self.own_term()?;
-        let number = {
-            let uploads = self.uploads.lock();
-            uploads.unfinished.first().copied().unwrap_or(uploads.next)
-        };
-        let command = Command { change, floor: Serial { term, number } };
-        self.raft.client_write(command).await.ok()?.data.map(Reply::Done)
+    /// Looks at the catalogue, once it has an entry of this leader's own. No member's shelf is from a later entry.
+    fn look<T>(&self, look: impl FnOnce(&Catalogue) -> T) -> Result<T> {
+        let (term, catalogue) = (self.proposals.own_term(), self.storage.catalogue.lock());
+        (term == Some(catalogue.applied.leader_id.term)).then(|| look(&catalogue)).ok_or(Refusal::NotNow)
     }
 
-    pub async fn get(&self, name: &str) -> Option<Reply> {
-        let blob = match self.read(|catalogue| catalogue.get(name)).await? {
-            None => return Some(Reply::Absent),
-            Some(Value::Inline(bytes)) => return Some(Reply::Bytes(bytes)),
-            Some(Value::Blob(blob)) => blob,
+    /// What a name stands for, if it is a lasting one.
+    async fn see(&self, name: &str) -> Result<Option<Seen>> {
+        if !is_lasting(name) {
+            return Ok(None);
+        }
+        let (at, recent, root) =
+            self.look(|it| (it.applied.index, it.recent().get(name).cloned(), it.shelf().clone()))?;
+        let found = match recent {
+            Some(recent) => recent.found(),
+            None => self.shelved(root, name).await?.map(|object| (object.blob, object.call)),
         };
-        match self.files.read_or_fetch(blob).await? {
-            Found::Sound(bytes) | Found::Lost(Some(bytes)) => Some(Reply::Bytes(bytes)),
-            Found::Lost(None) => Some(Reply::Lost),
-            Found::Buried => None, // The name has been written again since the read.
+        Ok(Some(Seen { at, found }))
+    }
+
+    async fn shelved(&self, root: Option<Line>, name: &str) -> Result<Option<Line>> {
+        let path = pages::path(&Anywhere(&self.files), root.clone(), name).await;
+        Ok(path.map_err(|miss| self.refusal(miss, &root))?.pop().filter(|line| line.height == 0))
+    }
+
+    /// A page of an earlier shelf may be gone, and yet not be lost.
+    fn refusal(&self, miss: Miss, root: &Option<Line>) -> Refusal {
+        let is_lost = matches!(miss, Miss::Lost(_)) && self.storage.catalogue.lock().shelf() == root;
+        if is_lost { Refusal::Lost } else { Refusal::NotNow }
+    }
+
+    pub async fn get(&self, name: &str) -> Result<Reply> {
+        let (recent, root) = self.read(|it| (it.recent().get(name).cloned(), it.shelf().clone())).await?;
+        let value = match recent {
+            Some(recent) => recent.value,
+            None => self.shelved(root.filter(|_| is_lasting(name)), name).await?.map(|it| Value::Blob(it.blob)),
+        };
+        match value {
+            None => Ok(Reply::Absent),
+            Some(Value::Inline(bytes)) => Ok(Reply::Bytes(bytes)),
+            Some(Value::Blob(blob)) => match self.files.read_or_fetch(&name.into(), blob).await {
+                Ok(bytes) | Err(Miss::Lost(Some(bytes))) => Ok(Reply::Bytes(bytes)),
+                Err(Miss::Lost(None)) => Err(Refusal::Lost),
+                // If it is buried, the name has been written again since the read.
+                Err(Miss::Buried | Miss::Unknown) => Err(Refusal::NotNow),
+            },
         }
     }
 
-    pub async fn list(&self, prefix: &str, after: Option<&str>) -> Option<Reply> {
-        let page = |catalogue: &Catalogue| {
-            let mut rest = catalogue.names(prefix, after);
-            let names = rest.by_ref().take(NAMES_PER_PAGE).map(String::from).collect();
-            Reply::Names { names, has_more: rest.next().is_some() }
+    pub async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Reply> {
+        let first = after.map_or(prefix.into(), |after| format!("{after}\0")).max(prefix.into());
+        let recent = |catalogue: &Catalogue| {
+            let (mut are_taken, mut count) = (BTreeMap::new(), 0);
+            for (name, recent) in catalogue.recent_from(&first, prefix) {
+                are_taken.insert(name.clone(), recent.value.is_some());
+                count += usize::from(recent.value.is_some());
+                if count > NAMES_PER_REPLY {
+                    break;
+                }
+            }
+            (are_taken, catalogue.shelf().clone().filter(|_| is_lasting(prefix)))
         };
-        self.read(page).await
+        let (mut are_taken, root) = self.read(recent).await?;
+        let (mut walk, mut count) = (Walk::new(root.clone()), 0);
+        while count <= NAMES_PER_REPLY {
+            let object = walk.next(&Anywhere(&self.files), &first).await.map_err(|miss| self.refusal(miss, &root))?;
+            let Some(object) = object.filter(|object| object.name.starts_with(prefix)) else { break };
+            count += usize::from(*are_taken.entry(object.name).or_insert(true));
+        }
+        let mut rest = are_taken.into_iter().filter(|&(_, is_taken)| is_taken).map(|(name, _)| name.to_string());
+        Ok(Reply::Names { names: rest.by_ref().take(NAMES_PER_REPLY).collect(), has_more: rest.next().is_some() })
     }
 
     /// The barrier is a write. After a read, a member could still be elected with the vote that the starting one forgot.
-    pub async fn join(&self) -> Option<Reply> {
-        self.propose(Change::Barrier).await?;
+    pub async fn join(&self) -> Result<Reply> {
+        self.propose(Vec::new()).await?;
         let catalogue = self.storage.catalogue.lock().clone();
-        Some(Reply::Joined { catalogue, term: self.storage.journal.log.lock().term() })
+        Ok(Reply::Joined { catalogue, term: self.storage.journal.log.lock().term() })
     }
 
-    async fn read<T>(&self, read: impl FnOnce(&Catalogue) -> T) -> Option<T> {
-        self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.ok()?;
-        Some(read(&self.storage.catalogue.lock()))
+    async fn read<T>(&self, read: impl FnOnce(&Catalogue) -> T) -> Result<T> {
+        self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(|_| Refusal::NotNow)?;
+        Ok(read(&self.storage.catalogue.lock()))
     }
 
-    /// A term that this member has led. Only a term's leader may number blobs in it, since only its floor sweeps them.
-    fn own_term(&self) -> Option<u64> {
-        Some(self.raft.as_leader().ok()?.leader_id().term)
-    }
-
-    /// When this member sent the last message that most members have answered, if it leads.
-    pub fn heard_most_at(&self) -> Option<Instant> {
-        let at = self.raft.metrics().borrow_watched().last_quorum_acked?;
-        self.raft.is_leader().then(|| Instant::now() - openraft::Instant::elapsed(&*at))
-    }
-
-    /// A leader whose lease has lapsed refuses writes, and yet its late heartbeats keep the others from electing. It cannot
-    /// tell which of them has fast links. So it falls silent, and the fastest wins.
-    pub async fn fall_silent_when_links_are_slow(&self) {
-        let (boot, lease) = (&self.storage.boot, Duration::from_millis(self.raft.config().election_timeout_max));
-        let mut heard = Instant::now();
+    pub async fn keep_shelving(&self) {
         loop {
-            sleep(WATCH_EVERY).await;
-            if !self.raft.is_leader() || heard.elapsed() > SILENCE_MAX {
-                heard = Instant::now();
-            } else if !boot.withholds_appends.load(Ordering::Relaxed) {
-                heard = self.heard_most_at().map_or(heard, |at| at.max(heard));
-            }
-            boot.withholds_appends.store(heard.elapsed() > lease, Ordering::Relaxed);
+            sleep(SHELVE_EVERY).await;
+            self.shelve().await.ok();
         }
     }
 
-    /// Every blob waits for the leader's disk.
-    pub async fn hand_over_when_disk_is_slow(&self) {
-        let boot = &self.storage.boot;
-        let if_well = async |to| match peer::call(boot, to, Request::Standing).await? {
-            Reply::Standing(it) if it.role == Role::Follower && it.disk_delay < DISK_DELAY_MAX / 4 => Some(to),
-            _ => None,
+    /// Moves the lasting names onto the shelf, if they would fill a page. The new pages travel as any other blobs do.
+    async fn shelve(&self) -> Result<()> {
+        let lines_per_page = self.storage.boot.machine.lines_per_page();
+        let (applied, old_root, edits) = self.look(|it| {
+            let edits = Vec::from_iter(it.unshelved().map(|(name, recent)| (name.clone(), recent.found())));
+            (it.applied, it.shelf().clone(), edits)
+        })?;
+        if edits.len() < lines_per_page {
+            return Ok(());
+        }
+        let (mut pages, mut uploads) = (Vec::new(), Vec::new());
+        let keep = |name: &Arc<str>, bytes| {
+            let upload = self.proposals.begin_upload(applied.leader_id.term, bytes);
+            let blob = upload.blob;
+            pages.push((name.clone(), blob));
+            uploads.push(upload);
+            blob
         };
-        loop {
-            sleep(DISK_DELAY_MAX / 4).await;
-            if self.raft.is_leader()
-                && boot.disk.delay() > DISK_DELAY_MAX
-                && let Ok(Some(to)) =
-                    timeout(DISK_DELAY_MAX, hedge(boot.others().map(&if_well).collect(), Duration::ZERO)).await
-            {
-                tracing::warn!(to, "the disk is slow; handing over");
-                self.raft.trigger().transfer_leader(to).await.ok();
-            }
-        }
+        let root = Binder { lines_per_page, keep }.edit(&Anywhere(&self.files), old_root, &edits).await;
+        let root = root.map_err(|_| Refusal::NotNow)?;
+        try_join_all(Vec::from_iter(uploads.iter().map(|upload| self.spread(upload, Home::File)))).await?;
+        self.propose(vec![Change::Shelve { root, as_of: applied.index, pages }]).await.map(drop)
     }
 }

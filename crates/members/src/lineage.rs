@@ -2,6 +2,8 @@
 //!
 //! Members that all start without their disks begin another catalogue, and both then exist. So a leader gives a catalogue a random
 //! identity before its label, or at the first write if it has a label and no identity.
+//!
+//! Members that all start from older disks begin another *branch* of one catalogue. So a catalogue remembers its last terms.
 
 use std::collections::BTreeMap;
 
@@ -21,7 +23,7 @@ impl Lineage {
     pub fn of(log: &Log) -> Self {
         let (mut label, mut identity) = (log.snapshot.call_of(LABEL), log.snapshot.call_of(IDENTITY));
         let mut is_sure = label.is_some() && identity.is_some();
-        for (name, _, writer) in writes_of(log.entries.values()) {
+        for (name, writer) in writes_of(log.entries.values()) {
             if name == IDENTITY {
                 identity.get_or_insert(writer.call);
                 continue;
@@ -63,15 +65,20 @@ pub fn of_commonest_ledger(logs: &[Lineage]) -> Option<Vec<bool>> {
 
 /// Whether most members have another ledger than `best`, or have committed an entry that it lacks. Terms cannot order such logs.
 ///
-/// An entry is committed if most members took it in its own term. Every later leader has it, unless most disks went back.
+/// Every later leader has a committed entry, unless most disks went back. An entry is committed if most members took it in its
+/// own term, if it is in a snapshot, or if a later entry says so.
 pub fn has_forked_from_most(best: &Log, logs: &[&Log], members: u8) -> bool {
     let most = |holds: &dyn Fn(&Log) -> bool| logs.iter().filter(|log| holds(log)).count() > usize::from(members / 2);
-    let is_committed = |id: LogId| most(&|log| log.term() == id.leader_id.term && log.end() >= id);
+    let terms = best.applied().terms;
+    let lacks = |log: &Log, id: LogId| {
+        surely_lacks(best, id) || terms.contradict(&log.applied().terms, id.leader_id.term, id.index)
+    };
+    let most_took = |id: LogId| most(&|log| log.term() == id.leader_id.term && log.end() >= id);
     most(&|log| Lineage::of(log).has_another_ledger_than(Lineage::of(best)))
-        || logs.iter().any(|log| is_committed(log.end()) && surely_lacks(best, log.end()))
+        || most(&|log| lacks(log, log.last_committed()))
+        || logs.iter().any(|log| most_took(log.end()) && lacks(log, log.end()))
 }
 
-/// A snapshot does not say which entries it was made of.
 fn surely_lacks(log: &Log, id: LogId) -> bool {
     match id.index > log.purged.index {
         true => log.entries.get(&id.index).is_none_or(|entry| entry.log_id != id),
@@ -85,12 +92,13 @@ mod tests {
     use openraft::vote::leader_id_std::CommittedLeaderId;
 
     use super::*;
-    use crate::catalogue::{Catalogue, Change, Command, Entry, Serial, Value, Writer};
+    use crate::blob::Serial;
+    use crate::catalogue::{Catalogue, Change, Command, Entry, Value, Writer};
 
     /// A snapshot with no identity, whose label this call wrote in this term, and at the same index.
     fn labelled(call: u64) -> Log {
-        let change = Change::Write(LABEL.into(), Value::Inline("label".into()), Writer { call, replaces: false });
-        let payload = EntryPayload::Normal(Command { change, floor: Serial::default() });
+        let change = Change::Write(LABEL.into(), Value::Inline("label".into()), Writer { call, replaces: false }, None);
+        let payload = EntryPayload::Normal(Command { changes: vec![change], floor: Serial::default(), committed: 0 });
         let mut catalogue = Catalogue::default();
         catalogue.apply(&Entry { log_id: LogId::new(CommittedLeaderId::new(call), call), payload });
         Log::after(catalogue)

@@ -1,5 +1,6 @@
 //! A member during one boot: how it starts, and how it answers each request.
 
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -9,16 +10,20 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
 use crate::boot::Boot;
-use crate::catalogue::{Change, Types, blobs_of};
+use crate::catalogue::{Types, blobs_of};
 use crate::check::start_check;
-use crate::files::{Files, Found};
+use crate::files::{Files, Home};
 use crate::journal::{Journal, LaterFormat};
 use crate::leader::Leader;
 use crate::message::{Reply, Request};
+use crate::pages::Miss;
 use crate::peer::Network;
+use crate::pushes::Pushes;
 use crate::runtime::Runtime;
+use crate::shelf::Shelf;
 use crate::status::{Role, Standing};
 use crate::storage::{Raft, Storage};
+use crate::upkeep::Upkeep;
 
 /// A check fails when a blob cannot be had now. Each further attempt costs the leader an entry and a snapshot.
 const CHECK_AGAIN_AFTER: Duration = Duration::from_millis(500);
@@ -47,7 +52,9 @@ pub fn raft_config() -> Config {
 
 pub struct Member {
     pub storage: Storage,
-    pub files: Arc<Files>,
+    files: Arc<Files>,
+    shelf: Shelf,
+    count_lacking: AtomicU64,
     /// Empty until the start check has passed. Until then the member only reports its log, and gives out files.
     running: OnceLock<Leader>,
     heard_leader_at: Mutex<Option<Instant>>,
@@ -57,31 +64,38 @@ impl Member {
     /// Reads the disk. `None` if the boot has ended.
     pub async fn open(boot: &Arc<Boot>) -> Option<Result<Self, LaterFormat>> {
         boot.disk.settle().await;
-        boot.on_disk(|disk| async move { disk.prepare().await }).await?;
-        let names = boot.on_disk(|disk| async move { disk.files().list("").await }).await?;
-        Some(Journal::open(boot, &names).await?.map(|journal| {
-            let storage = Storage { boot: boot.clone(), journal, catalogue: Arc::default() };
-            let files = Files::new(boot.clone(), storage.catalogue.clone(), &names);
-            Self { storage, files, running: OnceLock::new(), heard_leader_at: Mutex::default() }
-        }))
+        let names = boot.on_disk(|disk| async move { disk.prepare().await }).await?;
+        let journal = match Journal::open(boot, &names).await? {
+            Ok(journal) => journal,
+            Err(later) => return Some(Err(later)),
+        };
+        let storage = Storage { boot: boot.clone(), journal, catalogue: Arc::default() };
+        let files = Files::new(&storage, &names);
+        let shelf = Shelf::open(boot.clone(), files.clone()).await?;
+        let (count_lacking, running, heard_leader_at) = Default::default();
+        Some(Ok(Self { storage, files, shelf, count_lacking, running, heard_leader_at }))
     }
 
     /// Runs the start check, and then Raft. Returns why Raft stopped, or `None` if the boot has ended.
     pub async fn run(&self, config: Arc<Config>) -> Option<String> {
         let Storage { boot, .. } = &self.storage;
         self.files.check_newest().await?;
-        while start_check(&self.storage, &self.files).await.is_none() {
+        while start_check(&self.storage, &self.files, &self.shelf).await.is_none() {
             sleep(CHECK_AGAIN_AFTER).await;
         }
         boot.disk.set_fault(None);
         boot.disk.measure_room().await;
         let (storage, hands_over) = (self.storage.clone(), config.enable_elect);
-        let raft = Raft::new(boot.number, config, Network(boot.clone()), storage.clone(), storage.clone());
+        let pushes = Pushes::new(boot.clone());
+        let raft =
+            Raft::new(boot.number, config, Network(boot.clone(), pushes.clone()), storage.clone(), storage.clone());
         let raft = match Runtime::scope(boot.machine.random(), raft).await {
             Ok(raft) => raft,
             Err(fatal) => return Some(fatal.to_string()),
         };
-        let leader = self.running.get_or_init(|| Leader::new(raft, storage, self.files.clone()));
+        let leader = self.running.get_or_init(|| Leader::new(raft, storage, self.files.clone(), pushes));
+        let Self { storage, files, shelf, count_lacking, .. } = self;
+        let upkeep = Upkeep { storage, files, shelf, raft: &leader.raft, count_lacking };
         let (watch, known) = (leader.raft.wait(None), Mutex::new(None));
         let has_stopped = |metrics: &RaftMetrics<Types>| {
             if let Some(leader) = metrics.current_leader
@@ -96,17 +110,20 @@ impl Member {
             _ = watch.metrics(has_stopped, "stopped") => {}
             () = leader.fall_silent_when_links_are_slow(), if hands_over => {}
             () = leader.hand_over_when_disk_is_slow(), if hands_over => {}
-            () = self.files.keep_scrubbing() => {}
-            _ = self.files.keep_sweeping() => return None,
+            () = leader.proposals.keep_proposing_late_riders() => {}
+            () = leader.keep_shelving() => {}
+            () = upkeep.run() => return None,
         }
         leader.raft.is_initialized().await.err().map(|fatal| fatal.to_string()).or(Some("it gave no reason".into()))
     }
 
-    /// Finds out whether the disk works, even while nothing else is written.
+    /// Finds out whether the disk works, while nothing else is written.
     pub async fn keep_probing_disk(&self) -> Option<()> {
         loop {
             sleep(PROBE_DISK_EVERY).await;
-            self.storage.boot.write("probe".into(), Bytes::from_static(b"probe")).await?;
+            if !self.storage.journal.has_synced_within(PROBE_DISK_EVERY) {
+                self.storage.boot.write("probe".into(), Bytes::from_static(b"probe")).await?;
+            }
             self.storage.boot.disk.set_fault(None);
         }
     }
@@ -122,24 +139,36 @@ impl Member {
             return Some(Reply::Report { boot: boot.id, log: with_log.then(|| journal.surviving_log()).flatten() });
         }
         (!boot.disk.is_hung()).then_some(())?;
-        if let Request::Fetch(blob) = request {
-            return Some(match self.files.read(blob).await? {
-                Found::Sound(bytes) | Found::Lost(Some(bytes)) => Reply::Bytes(bytes),
-                Found::Buried => Reply::Absent,
-                Found::Lost(None) => Reply::Lost,
+        if let Request::Fetch(name, blob) = request {
+            return Some(match self.files.read(&name, blob).await {
+                Ok(bytes) | Err(Miss::Lost(Some(bytes))) => Reply::Bytes(bytes),
+                Err(Miss::Buried) => Reply::Absent,
+                Err(Miss::Lost(None)) => Reply::Lost,
+                Err(Miss::Unknown) => Reply::NotNow,
             });
         }
         let leader = self.running.get()?;
-        let raft = &leader.raft;
-        match request {
+        let reply = match request {
             Request::Write { name, bytes, is_inline, writer } => leader.write(name, bytes, is_inline, writer).await,
-            Request::Delete(name) => leader.propose(Change::Delete(name.into())).await,
+            Request::Stage { name, bytes, writer } => leader.stage(name, bytes, writer).await,
+            Request::Commit { staged, parts, writer } => leader.commit(staged, parts, writer).await,
+            Request::Delete(name) => leader.delete(name).await,
+            Request::DeleteAll(names) => leader.delete_all(names).await,
             Request::Get(name) => leader.get(&name).await,
             Request::List { prefix, after } => leader.list(&prefix, after.as_deref()).await,
             Request::Join => leader.join().await,
-            // Raft sees an entry or a snapshot only once this disk has the blobs that it names.
+            request => return self.follow(&leader.raft, request).await,
+        };
+        Some(reply.unwrap_or_else(Reply::from))
+    }
+
+    /// Answers a leader or a candidate.
+    async fn follow(&self, raft: &Raft, request: Request) -> Option<Reply> {
+        let boot = &self.storage.boot;
+        match request {
+            // Raft sees an entry or a snapshot only once this disk has the recent blobs that it names.
             Request::Append(append) => {
-                self.files.fetch_all(blobs_of(&append.entries)).await?;
+                self.files.fetch_all(blobs_of(&append.entries), Home::of).await?;
                 let result = raft.append_entries(append).await.ok()?;
                 if result.is_ok() {
                     *self.heard_leader_at.lock() = Some(Instant::now());
@@ -147,7 +176,7 @@ impl Member {
                 Some(Reply::Append(result.map_err(Into::into)))
             }
             Request::Snapshot(vote, catalogue) => {
-                self.files.fetch_all(catalogue.blobs().iter().copied().collect()).await?;
+                self.files.fetch_all(catalogue.named_blobs(), Home::of).await?;
                 raft.install_full_snapshot(vote, self.storage.snapshot_of(catalogue)).await.ok().map(Reply::Snapshot)
             }
             Request::Vote(vote) => raft.vote(vote).await.ok().map(Reply::Vote),
@@ -158,9 +187,12 @@ impl Member {
                 if is_body && !self.files.has_room_for_body(blob).await? {
                     return Some(Reply::Full);
                 }
-                self.files.write(blob, bytes).await.map(|()| Reply::Done(true))
+                self.files
+                    .write(blob, bytes, if is_body { Home::Journal } else { Home::File })
+                    .await
+                    .map(|()| Reply::Done(true))
             }
-            Request::Standing | Request::Report { .. } | Request::Fetch(_) => None,
+            _ => None,
         }
     }
 
@@ -176,8 +208,8 @@ impl Member {
             false if is_recent(*self.heard_leader_at.lock()) => Role::Follower,
             _ => Role::Out,
         };
-        standing.blobs_lacking = self.files.count_lacking();
+        standing.blobs_lacking = self.count_lacking.load(Ordering::Relaxed);
         let catalogue = self.storage.catalogue.lock();
-        (standing.applied, standing.objects) = (catalogue.applied.index, catalogue.count() as u64);
+        (standing.applied, standing.objects) = (catalogue.applied.index, catalogue.count());
     }
 }

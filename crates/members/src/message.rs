@@ -9,14 +9,18 @@ use openraft::raft::{
     VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
-use tutti_store::{Endpoint, Fault};
+use tutti_store::{Committed, Endpoint, Fault};
 
-use crate::catalogue::{Blob, Catalogue, LogId, Types, Writer};
+use crate::blob::Blob;
+use crate::catalogue::{Catalogue, LogId, Types, Writer};
 use crate::journal::Log;
 use crate::status::Standing;
 
-/// The first byte of every request.
-const VERSION: u8 = 1;
+/// The first byte of a client's request, and of a member's. Members work only with their own release, and clients with later ones too.
+const CLIENTS_VERSION: u8 = 1;
+const MEMBERS_VERSION: u8 = 2;
+/// What every release answers to a request of another version.
+pub const UNREADABLE_REQUEST: &str = "it is a member, and cannot read the request: check the port and the version";
 
 /// The slowest link or disk that a call's time limit allows for.
 const BYTES_PER_SECOND_MIN: u64 = 1 << 20;
@@ -55,7 +59,11 @@ pub enum Request {
     Report { with_log: bool },
     // Blobs.
     Push { blob: Blob, bytes: Bytes, is_body: bool },
-    Fetch(Blob),
+    Fetch(Arc<str>, Blob),
+    // From a client again, since the order is part of the format.
+    Stage { name: String, bytes: Bytes, writer: Writer },
+    Commit { staged: Vec<String>, parts: Vec<(String, Bytes)>, writer: Writer },
+    DeleteAll(Vec<String>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,6 +97,7 @@ pub enum Reply {
         /// Absent if it was not asked for, or cannot be read.
         log: Option<Log>,
     },
+    Committed(Committed),
 }
 
 impl Request {
@@ -100,9 +109,10 @@ impl Request {
             Self::Append(append) if append.entries.is_empty() => Duration::from_secs(1),
             Self::Vote(_) | Self::PreVote(_) | Self::Transfer(_) => Duration::from_secs(1),
             Self::Standing => Duration::from_secs(2),
-            Self::Append(_) | Self::Delete(_) | Self::List { .. } => moving(0),
-            Self::Write { bytes, .. } => moving(bytes.len() as u64) * 2,
-            Self::Push { blob, .. } | Self::Fetch(blob) => moving(blob.length),
+            Self::Append(_) | Self::Delete(_) | Self::DeleteAll(_) | Self::List { .. } => moving(0),
+            Self::Write { bytes, .. } | Self::Stage { bytes, .. } => moving(bytes.len() as u64) * 2,
+            Self::Commit { parts, .. } => moving(parts.iter().map(|(_, bytes)| bytes.len() as u64).sum()) * 2,
+            Self::Push { blob, .. } | Self::Fetch(_, blob) => moving(blob.length),
             Self::Get(_) | Self::Snapshot(..) | Self::Join | Self::Report { .. } => moving(8 << 20),
         }
     }
@@ -111,17 +121,19 @@ impl Request {
 impl Envelope {
     pub(crate) async fn send(self, endpoint: &dyn Endpoint) -> Result<Reply, Fault> {
         let time_max = self.request.time_max();
-        let reply = tokio::time::timeout(time_max, endpoint.call(encode(&(VERSION, self)))).await;
+        let reply = tokio::time::timeout(time_max, endpoint.call(encode(&(self.version(), self)))).await;
         let reply = reply.map_err(|_| Fault::Down(format!("it gave no answer in {} s", time_max.as_secs())))??;
         postcard::from_bytes(&reply).map_err(|_| Fault::Down("its answer is not a member's".into()))
     }
 
     /// Reads a request.
     pub fn open(bytes: &[u8]) -> Result<Self, Fault> {
-        let envelope = bytes.strip_prefix(&[VERSION]).and_then(|rest| postcard::from_bytes(rest).ok());
-        envelope.ok_or_else(|| {
-            Fault::Down("it is a member, and cannot read the request: check the port and the version".into())
-        })
+        let opened = postcard::from_bytes::<(u8, Self)>(bytes).ok().filter(|(version, it)| *version == it.version());
+        opened.map(|(_, envelope)| envelope).ok_or_else(|| Fault::Down(UNREADABLE_REQUEST.into()))
+    }
+
+    fn version(&self) -> u8 {
+        if self.from.is_some() { MEMBERS_VERSION } else { CLIENTS_VERSION }
     }
 }
 

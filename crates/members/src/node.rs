@@ -28,6 +28,7 @@ pub struct Node {
     machine: Arc<dyn Machine>,
     config: Arc<Config>,
     disk: Arc<WatchedDisk>,
+    boot: Mutex<Option<Arc<Boot>>>,
     member: Mutex<Option<Arc<Member>>>,
 }
 
@@ -48,7 +49,8 @@ impl Node {
     /// Member `number` of so many. It does nothing until it is run.
     pub fn new(number: u8, members: u8, machine: Arc<dyn Machine>, config: Config) -> Self {
         let config = Arc::new(config.validate().expect("the settings are constants"));
-        Self { number, members, disk: WatchedDisk::new(machine.disk()), machine, config, member: Mutex::default() }
+        let (disk, (boot, member)) = (WatchedDisk::new(machine.disk()), Default::default());
+        Self { number, members, disk, machine, config, boot, member }
     }
 
     /// Runs until the member cannot go on, and returns why.
@@ -56,6 +58,7 @@ impl Node {
         loop {
             let running = Running(self, Boot::new(self.number, self.members, self.machine.clone(), self.disk.clone()));
             let boot = &running.1;
+            *self.boot.lock() = Some(boot.clone());
             tokio::select! {
                 biased;
                 () = boot.watch_clocks() => {}
@@ -86,6 +89,12 @@ impl Node {
         }
     }
 
+    /// Keeps the clocks' readings fresh. Called from a thread that does nothing else, it keeps a busy member from seeming paused.
+    pub fn read_clocks(&self) {
+        let boot = self.boot.lock().clone();
+        boot.map(|boot| boot.is_live());
+    }
+
     /// Its Raft, once the start check has passed.
     pub fn raft(&self) -> Option<Raft> {
         self.member.lock().as_ref()?.raft().cloned()
@@ -100,7 +109,7 @@ impl Node {
         let mut standing = Standing {
             role: Role::Checking,
             disk_trouble: self.disk.trouble(),
-            disk_delay: self.disk.delay(),
+            disk_delay: self.disk.longest_delay(),
             applied: 0,
             objects: 0,
             blobs_lacking: 0,

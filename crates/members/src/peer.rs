@@ -12,30 +12,38 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::type_config::alias::SnapshotOf;
+use tutti_store::Fault;
 
 use crate::boot::Boot;
-use crate::catalogue::{Catalogue, Types, Vote};
+use crate::catalogue::{Catalogue, Types, Vote, blobs_of};
 use crate::message::{Envelope, Reply, Request};
+use crate::pushes::Pushes;
 
 /// `None` is a failure or a timeout. A reply belongs to one call, and so never reaches a later boot.
 pub async fn call(boot: &Boot, to: u8, request: Request) -> Option<Reply> {
-    let envelope = Envelope { members: boot.members, from: Some(boot.number), to, request };
-    let reply = boot.fenced(envelope.send(boot.machine.peer(to))).await?;
-    reply.inspect_err(|fault| tracing::debug!(to, %fault, "a call to a member failed")).ok()
+    try_call(boot, to, request).await?.ok()
 }
 
-pub struct Network(pub Arc<Boot>);
+/// The same, with the reason of a failure. `None` if the boot has ended.
+pub async fn try_call(boot: &Boot, to: u8, request: Request) -> Option<Result<Reply, Fault>> {
+    let envelope = Envelope { members: boot.members, from: Some(boot.number), to, request };
+    let reply = boot.fenced(envelope.send(boot.machine.peer(to))).await?;
+    Some(reply.inspect_err(|fault| tracing::debug!(to, %fault, "a call to a member failed")))
+}
+
+pub struct Network(pub Arc<Boot>, pub Arc<Pushes>);
 
 impl RaftNetworkFactory<Types> for Network {
     type Network = Peer;
 
     async fn new_client(&mut self, to: u8, _: &EmptyNode) -> Peer {
-        Peer { boot: self.0.clone(), to }
+        Peer { boot: self.0.clone(), pushes: self.1.clone(), to }
     }
 }
 
 pub struct Peer {
     boot: Arc<Boot>,
+    pushes: Arc<Pushes>,
     to: u8,
 }
 
@@ -74,6 +82,7 @@ impl RaftNetworkV2<Types> for Peer {
         append: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        self.pushes.until_ended(self.to, &blobs_of(&append.entries)).await;
         let Some(Reply::Append(mut reply)) = self.call(Request::Append(append)).await else {
             return Err(unreachable());
         };

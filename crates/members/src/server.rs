@@ -2,23 +2,22 @@
 
 use std::convert::Infallible;
 use std::fs::{File, TryLockError};
-use std::io::{self, Write};
+use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use async_trait::async_trait;
-use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::time::{Instant, sleep};
 use tutti_store::remote::{self, Remote, Tls};
-use tutti_store::{Endpoint, Fault, Folder, Store};
+use tutti_store::{Endpoint, Folder};
 
-use crate::boot::Machine;
+use crate::boot::{CLOCKS_READ_EVERY, Machine};
 use crate::disk::Disk;
 use crate::member::raft_config;
 use crate::node::Node;
+use crate::real_disk::RealDisk;
 
 /// The port that a member serves by default.
 pub const PORT: u16 = 7702;
@@ -105,8 +104,15 @@ pub async fn run(options: Options) -> Result<Infallible, Error> {
     let listener = tutti_net::listen(listen).map_err(|error| Error::Listen(listen, error))?;
 
     let peers = members.into_iter().map(|address| Remote::new(address, tls.clone())).collect();
-    let machine = RealMachine { peers, disk: Arc::new(RealDisk { path, folder }) };
+    let machine = RealMachine { peers, disk: Arc::new(RealDisk::new(path, folder)) };
     let node = Arc::new(Node::new(number, count as u8, Arc::new(machine), raft_config()));
+    let watched = Arc::downgrade(&node);
+    let watch_clocks = move || {
+        while watched.upgrade().map(|node| node.read_clocks()).is_some() {
+            std::thread::sleep(CLOCKS_READ_EVERY * 5);
+        }
+    };
+    std::thread::Builder::new().spawn(watch_clocks).map_err(|error| Error::Stopped(error.to_string()))?;
     tracing::info!(number, %listen, "the member is listening");
     tokio::select! {
         why = node.run() => Err(Error::Stopped(why)),
@@ -135,57 +141,5 @@ impl Machine for RealMachine {
 
     fn random(&self) -> u64 {
         rand::random()
-    }
-}
-
-struct RealDisk {
-    path: PathBuf,
-    folder: Folder,
-}
-
-impl RealDisk {
-    async fn blocking(&self, job: impl FnOnce(PathBuf) -> io::Result<()> + Send + 'static) -> Result<(), Fault> {
-        let path = self.path.clone();
-        let done = tokio::task::spawn_blocking(|| job(path)).await.map_err(io::Error::other).flatten();
-        done.map_err(|error| match error.kind() {
-            io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded => Fault::Full,
-            _ => Fault::Down(format!("{}: {error}", self.path.display())),
-        })
-    }
-}
-
-#[async_trait]
-impl Disk for RealDisk {
-    fn files(&self) -> &dyn Store {
-        &self.folder
-    }
-
-    async fn prepare(&self) -> Result<(), Fault> {
-        let prepare = |path: PathBuf| {
-            Folder::make(&path)?;
-            // The folder is locked, and no write is under way. So each partial file was left by a crash, and may hold a body.
-            for file in std::fs::read_dir(&path)? {
-                let file = file?;
-                if file.file_name().as_encoded_bytes().starts_with(b".tutti-partial-") {
-                    std::fs::remove_file(file.path())?;
-                }
-            }
-            File::open(path)?.sync_all()
-        };
-        self.blocking(prepare).await
-    }
-
-    async fn append(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
-        let name = name.to_owned();
-        // It is opened each time, so that a folder that was deleted or unmounted takes no write.
-        let append = move |path: PathBuf| {
-            let mut file = File::options().append(true).open(path.join(name))?;
-            file.write_all(&bytes).and_then(|()| file.sync_data())
-        };
-        self.blocking(append).await
-    }
-
-    async fn free_bytes(&self) -> Result<u64, Fault> {
-        self.folder.free_bytes().await
     }
 }

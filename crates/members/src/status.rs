@@ -30,7 +30,7 @@ pub enum Role {
 pub struct Standing {
     pub role: Role,
     pub disk_trouble: Option<String>,
-    /// How long the disk's oldest unfinished call has taken.
+    /// How long the disk's slowest recent call has taken, finished or not.
     pub disk_delay: Duration,
     pub applied: u64,
     pub objects: u64,

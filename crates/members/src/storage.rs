@@ -111,9 +111,9 @@ impl RaftStateMachine<Types> for Storage {
     {
         while let Some((entry, responder)) = entries.try_next().await? {
             self.boot.machine.applied(&entry);
-            let answer = self.catalogue.lock().apply(&entry);
+            let answers = self.catalogue.lock().apply(&entry);
             if let Some(responder) = responder {
-                responder.send(answer);
+                responder.send(answers);
             }
         }
         Ok(())

@@ -1,6 +1,8 @@
 //! Members on real sockets and files.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -95,6 +97,17 @@ impl Cluster {
         };
         fs::read_dir(self.folder(k)).unwrap().filter_map(|entry| check(entry.unwrap().path())).collect()
     }
+
+    /// Whether a file at the top of the member's folder has these bytes.
+    fn has_bytes(&self, k: usize, bytes: &[u8]) -> bool {
+        let files = fs::read_dir(self.folder(k)).unwrap().flat_map(|entry| fs::read(entry.unwrap().path()));
+        files.into_iter().any(|file| file.windows(bytes.len()).any(|it| it[0] == bytes[0] && it == bytes))
+    }
+
+    /// Waits until the member has a sound copy of each object of so many rounds.
+    async fn until_has(&self, k: usize, rounds: usize) {
+        until(async || (0..rounds).flat_map(objects).all(|(_, bytes)| self.has_bytes(k, &bytes))).await;
+    }
 }
 
 impl Drop for Cluster {
@@ -134,10 +147,14 @@ impl Store for Patient {
     }
 }
 
-/// A slot and a blob.
-fn objects(round: usize) -> [(String, Bytes); 2] {
-    let bytes = |length| Bytes::from(vec![round as u8; length]);
-    [(format!("chain/log/0/{round}"), bytes(4000)), (format!("chain/bodies/1-{round}/0"), bytes(300_000))]
+/// A slot, a body and a pack.
+fn objects(round: usize) -> [(String, Bytes); 3] {
+    let bytes = |kind, count| Bytes::from(format!("{kind} {round}, ").repeat(count));
+    [
+        (format!("chain/log/0/{round}"), bytes("slot", 500)),
+        (format!("chain/bodies/1-{round}/0"), bytes("body", 40_000)),
+        (format!("chain/packs/0/{round}"), bytes("pack", 40_000)),
+    ]
 }
 
 async fn write(store: &Patient, round: usize) {
@@ -165,7 +182,7 @@ fn three_and_five_members_pass_the_suite_of_every_store_and_keep_no_file_of_it()
         for count in [3, 5] {
             let cluster = Cluster::started(count).await;
             tutti_testing::store::check(&cluster.client()).await;
-            until(async || (0..count).all(|k| cluster.blobs(k).is_empty())).await;
+            until(async || (0..count).all(|k| cluster.blobs(k).is_empty() && !cluster.has_bytes(k, b"chunk"))).await;
         }
     });
 }
@@ -189,6 +206,7 @@ fn writes_go_on_and_are_kept_while_each_leader_is_killed_and_loses_its_disk() {
             cluster.start(leader);
             cluster.until(Status::can_spare_one).await;
             assert!(cluster.blobs(leader).iter().filter(|(_, is_sound)| *is_sound).count() > round);
+            cluster.until_has(leader, round + 1).await;
         }
         expect_rounds(&client, 4).await;
     });
@@ -201,7 +219,7 @@ fn members_that_all_stop_move_to_new_addresses_and_mend_a_damaged_disk() {
         for round in 0..3 {
             write(&cluster.client(), round).await;
         }
-        until(async || cluster.blobs(1).len() >= 3).await;
+        cluster.until_has(1, 3).await;
         (0..3).for_each(|k| cluster.kill(k));
         flip_a_bit(&cluster.folder(1).join("journal"));
         cluster.blobs(1).iter().for_each(|(path, _)| flip_a_bit(path));
@@ -213,6 +231,7 @@ fn members_that_all_stop_move_to_new_addresses_and_mend_a_damaged_disk() {
         (0..3).for_each(|k| cluster.start(k));
         cluster.until(Status::can_spare_one).await;
         assert!(cluster.blobs(1).iter().filter(|(_, is_sound)| *is_sound).count() >= 3);
+        cluster.until_has(1, 3).await;
         expect_rounds(&cluster.client(), 3).await;
         assert!(cluster.options(1).data_dir.join("another programs file").exists());
     });
@@ -290,7 +309,7 @@ fn bad_options_and_a_later_releases_journal_stop_a_member_with_a_reason() {
         assert!(matches!(with(|it| it.members[2] = it.members[0].clone()).await, Err(Error::Repeated(_))));
         assert!(matches!(with(|it| it.credentials.push("absent")).await, Err(Error::Credentials(_))));
 
-        let journal = [b"tuttimem", &[2, !2][..]].concat();
+        let journal = [b"tuttimem", &[3, !3][..]].concat();
         fs::create_dir_all(cluster.folder(0)).unwrap();
         fs::write(cluster.folder(0).join("journal"), &journal).unwrap();
         assert!(with(|_| ()).await.unwrap_err().to_string().contains("a later release"));
@@ -351,7 +370,8 @@ fn stored_disks_with_a_label_open_whole_and_get_an_identity() {
         for (bytes, name) in stored.into_iter().chain([("later".into(), "chain/later".into())]) {
             assert_eq!(client.get(&name).await, Ok(Some(bytes)));
         }
-        assert!(fs::read_dir(cluster.folder(0)).unwrap().all(|file| file.unwrap().file_type().unwrap().is_file()));
+        let is_set_aside = |file: fs::DirEntry| file.file_name().to_string_lossy().starts_with("set-aside");
+        assert!(!fs::read_dir(cluster.folder(0)).unwrap().flatten().any(is_set_aside));
     });
 }
 
@@ -365,6 +385,58 @@ fn a_start_deletes_the_part_of_a_body_that_a_crash_left() {
         (0..3).for_each(|k| cluster.start(k));
         cluster.until(Status::can_spare_one).await;
         assert!(!partial.exists());
+    });
+}
+
+#[test]
+fn a_deleted_body_leaves_the_journals_and_frees_its_room_while_its_neighbour_stays() {
+    block_on(async {
+        let mut cluster = Cluster::started(3).await;
+        let client = cluster.client();
+        for round in 0..3 {
+            write(&client, round).await;
+        }
+        cluster.until_has(0, 3).await;
+        let blocks = |cluster: &Cluster| -> u64 {
+            let files = fs::read_dir(cluster.folder(0)).unwrap().flatten().flat_map(|file| file.metadata());
+            files.map(|file| (file.ino(), file.blocks())).collect::<BTreeMap<_, _>>().values().sum()
+        };
+        // The first body goes from the journal, and the second from what is an earlier journal by then.
+        for round in 0..2 {
+            let ([_, (name, body), _], before) = (objects(round), blocks(&cluster));
+            client.delete(&name).await.unwrap();
+            until(async || !cluster.has_bytes(0, &body[..7]) && blocks(&cluster) + 400 < before).await;
+            cluster.kill(0);
+            cluster.start(0);
+            cluster.until(Status::can_spare_one).await;
+        }
+        let [_, (name, body), _] = objects(2);
+        until(async || cluster.has_bytes(0, &body)).await;
+        assert!(client.get(&name).await == Ok(Some(body)));
+    });
+}
+
+/// A start check names another snapshot at the head of the journal. A crowded machine may cause one, so there are several tries.
+#[test]
+fn a_member_that_is_busy_for_seconds_does_not_take_that_for_a_pause() {
+    block_on(async {
+        let cluster = Cluster::started(3).await;
+        let head = || fs::read(cluster.folder(0).join("journal")).unwrap()[..24].to_vec();
+        for round in 0..5 {
+            let (before, both) = (head(), std::sync::Arc::new(std::sync::Barrier::new(2)));
+            let occupy = |both: std::sync::Arc<std::sync::Barrier>| async move {
+                both.wait();
+                std::thread::sleep(Duration::from_millis(2500));
+            };
+            let runtime = cluster.running[0].as_ref().unwrap();
+            futures::future::join_all([both.clone(), both].map(|both| runtime.spawn(occupy(both)))).await;
+            write(&cluster.client(), round).await;
+            until(async || cluster.has_bytes(0, &objects(round)[0].1)).await;
+            if head() == before {
+                return;
+            }
+        }
+        panic!("it ran its start check each time");
     });
 }
 

@@ -65,7 +65,7 @@ const MUTATIONS: &[Mutation] = &[
     Mutation {
         name: "start-check",
         file: "members/src/member.rs",
-        code: "start_check(&self.storage, &self.files).await.is_none()",
+        code: "start_check(&self.storage, &self.files, &self.shelf).await.is_none()",
         mutated: "!($on && self.storage.journal.log.lock().term() > 0) && $code",
     },
     // The combiner does not verify its proof.

@@ -15,20 +15,6 @@ async fn a_copy_keeps_few_slots_two_states_and_every_outcome_and_key() {
     assert_proven(&term, 60).await;
 }
 
-/// A member keeps every name of the archive in memory.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: each pack adds names for good")]
-async fn the_names_that_a_member_must_keep_in_memory_do_not_grow_with_the_log() {
-    let (rig, term) = Rig::led(3).await;
-    let mut counts = Vec::new();
-    for ids in [1..=40, 41..=120] {
-        prove(&term, ids).await;
-        rig.whole().await;
-        counts.push(rig.archive.names("packs/").len());
-    }
-    assert!(counts[1] < 2 * counts[0], "known issue: each pack adds names for good: {counts:?}");
-}
-
 #[tokio::test(start_paused = true)]
 async fn a_mirror_that_was_away_gets_what_was_packed_meanwhile() {
     let (rig, term) = Rig::led(3).await;

@@ -1,21 +1,25 @@
 //! A disk that is slow, fills up, hangs, and loses what was not synced.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use tutti_members::parts::{Blob, Disk};
 use tutti_store::{Fault, Store};
 
-use super::world::{Process, sleep_ms, world};
+use super::world::{Process, add, sleep_ms, world};
+
+/// The bodies of the tests begin with this, and then have 20 digits. So a search finds each, wherever it is.
+pub const BODY_MARK: &[u8] = b"body ";
 
 #[derive(Clone, Default)]
 pub struct Drive {
     pub files: BTreeMap<String, Bytes>,
     /// What each name stood for when the folder was last synced.
     unsynced_names: BTreeMap<String, Option<Bytes>>,
-    /// How many bytes at the journal's end are not synced.
-    unsynced_tail: usize,
+    /// What each file that was changed in place held when it was last synced.
+    unsynced_bytes: BTreeMap<String, Bytes>,
 }
 
 /// How a machine's disk behaves, whatever it holds.
@@ -34,16 +38,22 @@ pub enum Health {
 }
 
 impl Drive {
+    /// Loses all that is not synced, or any part of it.
     pub fn cut_power(&mut self) {
-        if let Some(journal) = self.files.get_mut("journal").filter(|_| self.unsynced_tail > 0) {
-            let mut bytes = journal.to_vec();
-            bytes[journal.len() - fastrand::usize(..=self.unsynced_tail)..].fill(0);
-            bytes.truncate(journal.len() - fastrand::usize(..=self.unsynced_tail));
-            *journal = bytes.into();
-        }
-        self.unsynced_tail = 0;
-        for (name, before) in std::mem::take(&mut self.unsynced_names) {
+        let lost = [1.0, 0.5, 0.1][fastrand::usize(..3)];
+        for (name, synced) in std::mem::take(&mut self.unsynced_bytes) {
+            let Some(file) = self.files.get_mut(&name).filter(|file| file.len() >= synced.len()) else { continue };
+            let (mut bytes, sector) = (file.to_vec(), fastrand::usize(1..64));
+            for start in (0..bytes.len()).step_by(sector).filter(|_| fastrand::f64() < lost) {
+                (start..file.len().min(start + sector)).for_each(|at| bytes[at] = *synced.get(at).unwrap_or(&0));
+            }
             if fastrand::bool() {
+                bytes.truncate(fastrand::usize(synced.len()..=bytes.len()));
+            }
+            *file = bytes.into();
+        }
+        for (name, before) in std::mem::take(&mut self.unsynced_names) {
+            if fastrand::f64() < lost.max(0.5) {
                 self.set(&name, before);
             }
         }
@@ -52,7 +62,7 @@ impl Drive {
 
     /// Flips a bit in, cuts short or deletes about so many of the files.
     pub fn damage(&mut self, share: f64) {
-        self.unsynced_tail = 0;
+        self.unsynced_bytes.clear();
         self.files.retain(|_, bytes| {
             if bytes.is_empty() || fastrand::f64() >= share {
                 return true;
@@ -68,12 +78,46 @@ impl Drive {
         });
     }
 
+    /// The blobs in files of their own, at the top of the folder.
     pub fn blobs(&self) -> Vec<Blob> {
         self.files.keys().filter_map(|name| Blob::in_file(name)).collect()
     }
 
+    pub fn journals(&self) -> impl Iterator<Item = &Bytes> {
+        self.files.iter().filter(|(name, _)| *name == "journal" || name.starts_with("bodies-")).map(|(_, bytes)| bytes)
+    }
+
+    /// The marked bodies in the journals.
+    pub fn bodies(&self) -> impl Iterator<Item = &[u8]> {
+        self.journals().flat_map(|it| it.windows(BODY_MARK.len() + 20)).filter(|it| it.starts_with(BODY_MARK))
+    }
+
+    pub fn shelved(&self, blob: &Blob) -> Option<&Bytes> {
+        self.files.get(&blob.shelved_file()).filter(|bytes| blob.matches(bytes))
+    }
+
     pub fn has_sound(&self, blob: &Blob) -> bool {
-        self.files.get(&blob.file()).is_some_and(|bytes| blob.matches(bytes))
+        let has_file = |name: &String| self.files.get(name).is_some_and(|bytes| blob.matches(bytes));
+        [blob.file(), blob.shelved_file()].iter().any(has_file)
+            || self.journals().flat_map(|it| it.windows(blob.length())).any(|bytes| blob.matches(bytes))
+    }
+
+    /// Whether it has all that it takes itself to have on its shelf, and no damaged file there.
+    pub fn has_sound_shelf(&self) -> bool {
+        let root = self.files.get("shelf/whole").and_then(|whole| postcard::from_bytes(whole.get(8..)?).ok());
+        let is_sound = |(name, bytes): (&String, &Bytes)| {
+            name.rsplit_once('/').and_then(|(_, own)| Blob::in_file(own)).is_none_or(|blob| blob.matches(bytes))
+        };
+        super::oracle::shelved(self, &root.flatten()).is_some() && self.files.iter().all(is_sound)
+    }
+
+    fn change(&mut self, name: &str, change: impl FnOnce(&mut Vec<u8>)) -> Option<()> {
+        let file = self.files.get_mut(name)?;
+        self.unsynced_bytes.entry(name.into()).or_insert(file.clone());
+        let mut bytes = file.to_vec();
+        change(&mut bytes);
+        *file = bytes.into();
+        Some(())
     }
 
     fn set(&mut self, name: &str, bytes: Option<Bytes>) {
@@ -81,16 +125,20 @@ impl Drive {
             Some(bytes) => self.files.insert(name.into(), bytes),
             None => self.files.remove(name),
         };
+        // If the former file comes back, it has only what was synced.
+        let before = self.unsynced_bytes.remove(name).or(before);
         self.unsynced_names.entry(name.into()).or_insert(before);
-        if name == "journal" {
-            self.unsynced_tail = 0;
-        }
     }
+}
+
+fn folder_of(name: &str) -> &str {
+    name.rsplit_once('/').map_or("", |(folder, _)| folder)
 }
 
 impl Process {
     /// One step of the disk, which a dead process never finishes.
     async fn step<T>(self, name: &str, step: impl FnOnce(&mut Drive, Health) -> T) -> T {
+        add("calls to disks", 1);
         sleep_ms(fastrand::u64(..=world(|w| w.disk_ms))).await;
         loop {
             match self.on_machine(|machine| machine.health) {
@@ -102,6 +150,19 @@ impl Process {
             sleep_ms(10).await;
         }
     }
+
+    /// A machine's syncs take turns.
+    async fn sync_with(self, name: &str, sync: impl FnOnce(&mut Drive)) {
+        add("syncs", 1);
+        if let Some(end) = self.on_machine(|machine| machine.take_turn_to_sync()).flatten() {
+            tokio::time::sleep_until(end).await;
+        }
+        self.step(name, |drive, _| sync(drive)).await;
+    }
+
+    async fn sync_folder(self, folder: &str) {
+        self.sync_with("", |drive| drive.unsynced_names.retain(|name, _| folder_of(name) != folder)).await;
+    }
 }
 
 #[async_trait]
@@ -111,23 +172,24 @@ impl Store for Process {
     }
 
     async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
+        add("bytes written", bytes.len());
+        self.sync_with(name, |_| ()).await;
         let write = |drive: &mut Drive, health| (health != Health::Full).then(|| drive.set(name, Some(bytes)));
         self.step(name, write).await.ok_or(Fault::Full)?;
-        self.prepare().await
+        self.sync_folder(folder_of(name)).await;
+        Ok(())
     }
 
     async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault> {
-        let read = |drive: &mut Drive, health| (health != Health::Unreadable).then(|| drive.files.get(name).cloned());
-        self.step("", read).await.ok_or(Fault::Damaged)
+        self.read(name, 0, u64::MAX).await
     }
 
     async fn list(&self, _: &str) -> Result<Vec<String>, Fault> {
-        Ok(self.step("", |drive, _| drive.files.keys().cloned().collect()).await)
+        unreachable!("a listing of every file would grow with the ledger's age")
     }
 
-    async fn delete(&self, name: &str) -> Result<(), Fault> {
-        self.step("", |drive, _| drive.set(name, None)).await;
-        Ok(())
+    async fn delete(&self, _: &str) -> Result<(), Fault> {
+        unreachable!("a member deletes several files at once")
     }
 }
 
@@ -137,21 +199,72 @@ impl Disk for Process {
         self
     }
 
-    async fn prepare(&self) -> Result<(), Fault> {
-        self.step("", |drive, _| drive.unsynced_names.clear()).await;
-        Ok(())
+    async fn prepare(&self) -> Result<Vec<String>, Fault> {
+        self.sync_folder("").await;
+        let list = |drive: &mut Drive, _| Vec::from_iter(drive.files.keys().filter(|it| !it.contains('/')).cloned());
+        let names = self.step("", list).await;
+        add("bytes read", names.concat().len());
+        Ok(names)
     }
 
-    async fn append(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
+    async fn read(&self, name: &str, offset: u64, length: u64) -> Result<Option<Bytes>, Fault> {
+        let read = |drive: &mut Drive, health| (health != Health::Unreadable).then(|| drive.files.get(name).cloned());
+        let file = self.step("", read).await.ok_or(Fault::Damaged)?;
+        let part = file.map(|it| it.slice(it.len().min(offset as usize)..it.len().min((offset + length) as usize)));
+        add("bytes read", part.as_ref().map_or(0, Bytes::len));
+        Ok(part)
+    }
+
+    async fn append(&self, name: &str, at: u64, pieces: Vec<Bytes>, syncs: bool) -> Result<(), Fault> {
+        let bytes = pieces.concat();
+        add("bytes written", bytes.len());
         let write = |drive: &mut Drive, health| {
             let fitting = if health == Health::Full { fastrand::usize(..=bytes.len()) } else { bytes.len() };
-            let file = drive.files.get_mut(name).ok_or(Fault::Down("no such file".into()))?;
-            *file = [file, &bytes[..fitting]].concat().into();
-            drive.unsynced_tail += fitting;
+            drive.files.get(name).filter(|file| file.len() as u64 == at).ok_or(Fault::Down("no such file".into()))?;
+            drive.change(name, |file| file.extend(&bytes[..fitting]));
             if health == Health::Full { Err(Fault::Full) } else { Ok(()) }
         };
         self.step(name, write).await?;
-        self.step(name, |drive, _| drive.unsynced_tail = 0).await;
+        if syncs { Disk::sync(self, name).await } else { Ok(()) }
+    }
+
+    async fn sync(&self, name: &str) -> Result<(), Fault> {
+        self.sync_with(name, |drive| drop(drive.unsynced_bytes.remove(name))).await;
+        Ok(())
+    }
+
+    async fn erase(&self, name: &str, ranges: Vec<Range<u64>>) -> Result<(), Fault> {
+        let erase = |file: &mut Vec<u8>| {
+            let within = |at: u64| file.len().min(at as usize);
+            for range in Vec::from_iter(ranges.iter().map(|range| within(range.start)..within(range.end))) {
+                file[range].fill(0);
+            }
+        };
+        self.step(name, |drive, _| drive.change(name, erase)).await;
+        Ok(())
+    }
+
+    async fn link(&self, names: Vec<(String, String)>) -> Result<Vec<bool>, Fault> {
+        let mut folders = std::collections::BTreeSet::new();
+        let mut link = |drive: &mut Drive, (from, to): &(String, String)| {
+            if let Some(bytes) = drive.files.get(from).cloned() {
+                folders.insert(folder_of(to).to_owned());
+                if !drive.files.contains_key(to) {
+                    drive.set(to, Some(bytes));
+                    drive.unsynced_bytes.extend(drive.unsynced_bytes.get(from).cloned().map(|it| (to.clone(), it)));
+                }
+            }
+            drive.files.contains_key(to)
+        };
+        let are_there = self.step("", |drive, _| names.iter().map(|names| link(drive, names)).collect()).await;
+        for folder in folders {
+            self.sync_folder(&folder).await;
+        }
+        Ok(are_there)
+    }
+
+    async fn delete(&self, names: Vec<String>) -> Result<(), Fault> {
+        self.step("", |drive, _| names.iter().for_each(|name| drive.set(name, None))).await;
         Ok(())
     }
 

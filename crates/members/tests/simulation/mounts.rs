@@ -1,7 +1,7 @@
 //! Members that start without their disks, or cannot read them, and so meet two catalogues.
 
 use tutti_members::Status;
-use tutti_members::parts::{Catalogue, Entry};
+use tutti_members::parts::{Entry, Request};
 use tutti_store::Store;
 
 use super::disk::{Drive, Health};
@@ -16,7 +16,7 @@ const BODY: &str = "chain/bodies/1-1/0";
 #[derive(Clone)]
 struct Disks {
     drives: Vec<Drive>,
-    record: (Vec<Entry>, Vec<Catalogue>),
+    record: (Vec<Entry>, Vec<State>),
 }
 
 /// Stops every member, and takes the disks away.
@@ -63,9 +63,8 @@ async fn until_named(words: &str, count: usize) {
 
 /// The names of the files that hold this text.
 fn files_with(number: u8, text: &str) -> Vec<String> {
-    machine(number, |it| {
-        it.drive.files.iter().filter(|(_, bytes)| *bytes == text).map(|(name, _)| name.clone()).collect()
-    })
+    let has_text = |bytes: &[u8]| bytes.windows(text.len()).any(|it| it == text.as_bytes());
+    machine(number, |it| it.drive.files.iter().filter(|(_, it)| has_text(it)).map(|(name, _)| name.clone()).collect())
 }
 
 #[test]
@@ -83,6 +82,7 @@ fn one_disk_of_another_ledger_loses_to_two_and_is_set_aside_without_its_bodies()
             }
             stray.mount(0);
             assert_serves(text).await;
+            until("the body is erased", async || files_with(0, stray_text).len() <= 1).await;
             let kept = files_with(0, stray_text);
             assert!(matches!(&kept[..], [name] if name.starts_with("set-aside-") && name.ends_with(PACK)), "{kept:?}");
         });
@@ -154,7 +154,10 @@ fn the_only_disk_with_a_ledger_keeps_its_files_while_its_journal_cannot_be_read(
     check(3, || async {
         let real = Disks::with_ledger("real").await;
         real.mount(0);
-        machine(0, |it| it.drive.files.insert("journal".into(), "unreadable".into()));
+        machine(0, |it| {
+            let journal = it.drive.files.get_mut("journal").unwrap();
+            *journal = [b"unreadable", &journal[10..]].concat().into();
+        });
         members().for_each(start);
         until_status("the others work", Status::works).await;
         until_named("cannot be read", 1).await;
@@ -162,8 +165,8 @@ fn the_only_disk_with_a_ledger_keeps_its_files_while_its_journal_cannot_be_read(
     });
 }
 
-/// Two branches of one catalogue. The stray one has the later term and this many more writes, and member 0 has a snapshot of it.
-async fn branches(stray_writes: usize) -> (Disks, Disks) {
+/// Two branches of one catalogue. The stray one has had so many restarts and writes, and member 0 has a snapshot of it.
+async fn branches(stray_restarts: usize, stray_writes: usize) -> (Disks, Disks) {
     let root = Disks::with_ledger("root").await;
     let grow = async |text: &'static str, restarts, writes| {
         root.expect();
@@ -179,13 +182,13 @@ async fn branches(stray_writes: usize) -> (Disks, Disks) {
         heal().await;
         unmount()
     };
-    (grow("real", 1, 50).await, grow("stray", 6, stray_writes).await)
+    (grow("real", 1, 50).await, grow("stray", stray_restarts, stray_writes).await)
 }
 
 #[test]
 fn one_disk_of_a_later_branch_overwrites_no_others() {
     check(3, || async {
-        let (real, stray) = branches(1).await;
+        let (real, stray) = branches(6, 1).await;
         real.expect();
         members().for_each(|k| real.mount(k));
         stray.mount(0);
@@ -197,18 +200,38 @@ fn one_disk_of_a_later_branch_overwrites_no_others() {
     });
 }
 
+/// With one restart each, both branches may end in terms of the same number.
 #[test]
-#[should_panic(expected = "known issue: a longer branch wins")]
 fn one_disk_with_a_snapshot_of_a_longer_branch_overwrites_no_others() {
-    check(3, || async {
-        let (real, stray) = branches(100).await;
-        stray.expect();
-        members().for_each(|k| real.mount(k));
-        stray.mount(0);
-        members().for_each(start);
-        sleep_ms(30_000).await;
-        assert!(!files_with(1, "real").is_empty(), "known issue: a longer branch wins");
-    });
+    for (stray_restarts, have_others_voted) in [(6, false), (6, true), (1, false)] {
+        let tried = &std::cell::Cell::new(0);
+        check(3, || async move {
+            let (mut real, stray) = branches(stray_restarts, 100).await;
+            let [real_term, stray_term] = [&real, &stray].map(|it| it.record.0.last().unwrap().log_id.leader_id.term);
+            if stray_restarts == 1 && real_term != stray_term {
+                return;
+            }
+            tried.set(tried.get() + 1);
+            if have_others_voted {
+                real.expect();
+                members().for_each(|k| real.mount(k));
+                let refuse = |_, _, it: &Request| if let Request::Append(_) = it { Fate::Refuse } else { Fate::Pass };
+                world(|w| w.filter = Some(Box::new(refuse)));
+                members().for_each(start);
+                sleep_ms(500).await;
+                real = unmount();
+                world(|w| w.filter = None);
+            }
+            stray.expect();
+            members().for_each(|k| real.mount(k));
+            stray.mount(0);
+            members().for_each(start);
+            sleep_ms(5000).await;
+            assert!(!files_with(1, "real").is_empty(), "the longer branch has won");
+            until_named("lacks what most members have saved", 3).await;
+        });
+        assert!(tried.get() > 0);
+    }
 }
 
 #[test]

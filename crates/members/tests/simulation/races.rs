@@ -243,7 +243,7 @@ fn a_member_whose_clocks_jump_runs_its_start_check_again() {
             start(A);
             until_checked(A).await;
             let (index, behind) = (world(|w| w.entries.len()), node(B).unwrap());
-            until("B has the barrier", async || behind.catalogue().unwrap() == latest()).await;
+            until("B has the barrier", async || behind.catalogue().unwrap() == latest().catalogue).await;
             link(&[&[L, A]]);
             sleep_ms(150).await;
             write().await;

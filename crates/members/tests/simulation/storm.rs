@@ -11,7 +11,29 @@ use super::disk::{Drive, Health};
 use super::oracle::*;
 use super::world::*;
 
-async fn storm() {
+/// What the clients call, and for which names.
+pub type Workload = fn() -> (Call, String);
+
+fn few_names() -> (Call, String) {
+    use Call::*;
+    let kind = fastrand::choice([Create, Create, Put, Put, Get, Get, Delete, List]).unwrap();
+    (kind, fastrand::choice(NAMES).unwrap().into())
+}
+
+/// With pages of three lines, these names fill a shelf that is three pages deep.
+pub fn shelved_and_staged_names() -> (Call, String) {
+    use Call::*;
+    world(|w| w.lines_per_page = Some(3));
+    let kind = fastrand::choice([Create, Create, Put, Put, Put, Get, Get, Delete, DeleteAll, List]).unwrap();
+    match fastrand::u8(..10) {
+        0 => (Put, NAMES[0].into()),
+        1 => (StageAndCommit, NAMES[fastrand::usize(3..5)].into()),
+        2 | 3 => (kind, NAMES[fastrand::usize(3..5)].into()),
+        _ => (kind, format!("chain/packs/0/{:02}", fastrand::u8(..24))),
+    }
+}
+
+async fn storm(workload: Workload) {
     let (pace_ms, kills, holds) = (fastrand::u64(20..200), fastrand::u8(3..20), fastrand::f64() * 0.5);
     world(|w| {
         (w.loss, w.disk_ms) = (fastrand::f64() * 0.04 * f64::from(fastrand::bool()), fastrand::u64(1..8));
@@ -21,12 +43,14 @@ async fn storm() {
         w.config.enable_pre_vote = Some(chance(0.5));
     });
     members().for_each(start);
-    let clients = [(); 2].map(|()| tokio::spawn(keep_calling()));
+    let clients = [(); 2].map(|()| tokio::spawn(keep_calling(workload)));
     let mut images = Vec::from_iter(members().map(|_| vec![Drive::default()]));
     for _ in 0..150 {
         sleep_ms(fastrand::u64(..pace_ms)).await;
         require_blobs_on_running_members();
-        members().filter(|&k| has_passed_check(k)).for_each(|k| machine(k, |it| it.is_spoilt = false));
+        // No start reads the shelf, so damage there lasts until it is scrubbed.
+        let is_mended = |k| has_passed_check(k) && machine(k, |it| it.drive.has_sound_shelf());
+        members().filter(|&k| is_mended(k)).for_each(|k| machine(k, |it| it.is_spoilt = false));
         let number = fastrand::u8(members());
         let (images, links) =
             (&mut images[usize::from(number)], members().flat_map(|a| members().map(move |b| (a, b))));
@@ -72,13 +96,12 @@ async fn storm() {
     heal().await;
 }
 
-async fn keep_calling() {
-    use Call::*;
+pub async fn keep_calling(workload: Workload) {
     let client = client();
     loop {
-        let kind = fastrand::choice([Create, Create, Put, Put, Get, Get, Delete, List]).unwrap();
+        let (kind, name) = workload();
         let patience = Duration::from_millis(fastrand::u64(20..800));
-        timeout(patience, call(&client, kind, fastrand::choice(NAMES).unwrap())).await.ok();
+        timeout(patience, call(&client, kind, &name)).await.ok();
         sleep_ms(fastrand::u64(..60)).await;
     }
 }
@@ -116,12 +139,12 @@ fn spoil(number: u8, images: &[Drive]) {
 }
 
 /// `MEMBERS_SEEDS=FIRST..END` plays other seeds than these.
-fn storms(members: u8, seeds: Range<u64>) {
+fn storms(members: u8, seeds: Range<u64>, workload: Workload) {
     let parse = |text: String| text.split_once("..").map(|(a, b)| a.parse().unwrap()..b.parse().unwrap()).unwrap();
     let seeds = std::env::var("MEMBERS_SEEDS").map_or(seeds, parse);
     let (mut failures, mut counts) = (BTreeMap::<_, Vec<u64>>::new(), BTreeMap::<_, u64>::new());
     for seed in seeds.clone() {
-        let world = play(seed, members, storm());
+        let world = play(seed, members, storm(workload));
         world.counts.into_iter().for_each(|(what, count)| *counts.entry(what).or_default() += count);
         world.failure.into_iter().for_each(|why| failures.entry(why).or_default().push(seed));
     }
@@ -133,18 +156,29 @@ fn storms(members: u8, seeds: Range<u64>) {
 
 #[test]
 fn three_members_lose_nothing_with_one_spoilt_disk_at_a_time() {
-    storms(3, 0..600);
+    storms(3, 0..600, few_names);
 }
 
 #[test]
 fn five_members_lose_nothing_with_two_spoilt_disks_at_a_time() {
-    storms(5, 0..300);
+    storms(5, 0..300, few_names);
+}
+
+#[test]
+fn three_members_lose_nothing_while_they_shelve_names_and_share_entries() {
+    storms(3, 0..300, shelved_and_staged_names);
+}
+
+#[test]
+fn five_members_lose_nothing_while_they_shelve_names_and_share_entries() {
+    storms(5, 0..100, shelved_and_staged_names);
 }
 
 #[test]
 fn a_seed_replays() {
     for seed in 0..20 {
-        let [first, second] = [(); 2].map(|()| play(seed, 5, storm()));
+        let [first, second] =
+            [(); 2].map(|()| play(seed, 5, storm([few_names, shelved_and_staged_names][seed as usize % 2])));
         assert!(first.entries == second.entries && first.counts == second.counts, "seed {seed}");
     }
 }

@@ -17,7 +17,7 @@ const PACK: &str = "chain/packs/0/0";
 async fn put_everywhere(name: &str) -> Blob {
     client().put(name, "sound".into()).await.unwrap();
     let Some(Value::Blob(blob)) = latest().get(name) else { panic!("it is inline") };
-    until("all have it", async || members().all(|k| node(k).unwrap().catalogue().unwrap() == latest())).await;
+    until("all have it", async || members().all(|k| node(k).unwrap().catalogue().unwrap() == latest().catalogue)).await;
     blob
 }
 

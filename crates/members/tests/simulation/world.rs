@@ -11,10 +11,11 @@ use openraft::Config;
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, timeout};
 use tutti_members::Client;
-use tutti_members::parts::{self, Catalogue, Entry, Envelope, Node, Request};
+use tutti_members::parts::{self, Entry, Envelope, Node, Request};
 use tutti_store::{Endpoint, Fault};
 
 use super::disk::{Drive, Health};
+use super::oracle::State;
 
 #[derive(Default)]
 pub struct Machine {
@@ -28,6 +29,17 @@ pub struct Machine {
     /// Messages to or from this machine are lost, or take this much longer.
     pub is_cut_off: bool,
     pub slow_ms: u64,
+    /// A sync takes up to this long, once the disk has done those before it.
+    pub sync_ms: u64,
+    busy_until: Option<Instant>,
+}
+
+impl Machine {
+    /// When a sync that begins now ends, if syncs are slow.
+    pub fn take_turn_to_sync(&mut self) -> Option<Instant> {
+        let begins = self.busy_until.max(Some(Instant::now())).filter(|_| self.sync_ms > 0)?;
+        Some(*self.busy_until.insert(begins + Duration::from_millis(fastrand::u64(..=self.sync_ms))))
+    }
 }
 
 pub struct Running {
@@ -37,11 +49,15 @@ pub struct Running {
 }
 
 /// What a script does to a request.
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Fate {
     Pass,
     Refuse,
     HoldReply,
+    /// It arrives 300 ms later.
+    Late,
+    /// The receiver cannot read it.
+    OtherRelease,
 }
 
 type Filter = Box<dyn FnMut(u8, u8, &Request) -> Fate>;
@@ -60,9 +76,12 @@ pub struct World {
     /// The chance that a message is lost, and also that it is repeated, or very late.
     pub loss: f64,
     pub disk_ms: u64,
-    /// The committed entries, as the first member to apply each saw it, and the catalogue before the first and after each.
+    pub lines_per_page: Option<usize>,
+    /// The committed entries, as the first member to apply each saw it, and the state before the first and after each.
     pub entries: Vec<Entry>,
-    pub history: Vec<Catalogue>,
+    pub history: Vec<State>,
+    /// Set by scripts whose members begin with entries, or commit too many to keep a state for each.
+    pub has_no_history: bool,
     pub panics_on_apply: bool,
     pub failure: Option<String>,
     pub counts: BTreeMap<&'static str, u64>,
@@ -102,7 +121,11 @@ pub fn require(holds: bool, otherwise: &str) {
 }
 
 pub fn count(what: &'static str) {
-    world(|w| *w.counts.entry(what).or_default() += 1);
+    add(what, 1);
+}
+
+pub fn add(what: &'static str, count: usize) {
+    world(|w| *w.counts.entry(what).or_default() += count as u64);
 }
 
 pub fn chance(of: f64) -> bool {
@@ -139,7 +162,7 @@ pub fn play(seed: u64, members: u8, scenario: impl Future<Output = ()>) -> World
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     let scenario = async {
         let machines = (0..=members).map(|_| Machine::default()).collect();
-        let (config, history, began) = (parts::raft_config(), vec![Catalogue::default()], Some(Instant::now()));
+        let (config, history, began) = (parts::raft_config(), vec![State::default()], Some(Instant::now()));
         WORLD.set(World { members, machines, config, history, disk_ms: 1, began, ..World::default() });
         scenario.await;
     };
@@ -230,10 +253,17 @@ impl parts::Machine for Host {
         fastrand::u64(..)
     }
 
+    fn lines_per_page(&self) -> usize {
+        world(|w| w.lines_per_page).unwrap_or(parts::LINES_PER_PAGE)
+    }
+
     fn applied(&self, entry: &Entry) {
         assert!(!world(|w| std::mem::take(&mut w.panics_on_apply)), "as the script asked");
         let agrees = world(|w| {
             let index = entry.log_id.index as usize;
+            if w.has_no_history {
+                return true;
+            }
             if index == w.history.len() {
                 let mut next = w.history[index - 1].clone();
                 next.apply(entry);
@@ -271,15 +301,22 @@ impl Link {
         fate
     }
 
-    async fn deliver(self, request: Bytes) -> Option<Result<Bytes, Fault>> {
+    async fn deliver(self, mut request: Bytes) -> Option<Result<Bytes, Fault>> {
         travel(self.from.number, self.to).await.then_some(())?;
+        let fate = self.fate(&request);
+        match fate {
+            Fate::Late => sleep_ms(300).await,
+            Fate::OtherRelease => request = [&[0], &request[1..]].concat().into(),
+            _ => {}
+        }
         let receiver = machine(self.to, |machine| machine.running.as_ref().map(|it| (it.process, it.node.clone())));
         let mut reply = Err(Fault::Down("the connection was refused or reset".into()));
-        if let Some((process, node)) = receiver.filter(|_| self.fate(&request) != Fate::Refuse) {
+        if let Some((process, node)) = receiver.filter(|_| fate != Fate::Refuse) {
             let answer = node.call(request.clone()).await;
+            add("bytes sent", request.len() + answer.as_ref().map_or(0, Bytes::len));
             reply = process.on_machine(|_| answer).unwrap_or(reply);
         }
-        while self.fate(&request) == Fate::HoldReply {
+        while fate != Fate::OtherRelease && self.fate(&request) == Fate::HoldReply {
             sleep_ms(10).await;
         }
         travel(self.to, self.from.number).await.then_some(())?;
