@@ -19,6 +19,8 @@ connections died together, or it had only one URL.
 After any silence a request uses only new connections, and an open or large batch always does. The kernel probes a quiet connection each second,
 so a machine that has restarted resets it. A warning now says that no answer has come, where it said "nothing".
 
+A poll that broke off and was sent again also had only what was left of the first one's time, so `--timeout 10` could end a sound wait. It now gets its whole wait.
+
 **Options that lost,** by reasoning. Polls of one second would each end in a fresh check, which is two round trips to the archive. A spare is dropped
 before its wait ends, so it costs the ledger nothing. A second connection that only asks for health says nothing of the first, which may go through another machine.
 
@@ -27,4 +29,4 @@ over four hedge delays gets one more copy of its batch at each coordinator, resu
 
 **What remains.** If only an open batch's own connection dies behind a proxy, the client notices after the seal. The manual's sample clients give a request 30 s.
 
-**The tests** are in `client/tests/dead_connections.rs`, each with one URL and with three.
+**The tests** are in `client/tests/dead_connections.rs`, each with one URL and with three, and `a_wait_that_breaks_off_begins_again_with_its_whole_time`.

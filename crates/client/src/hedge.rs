@@ -30,6 +30,8 @@ use crate::{Client, Error};
 
 /// The pause before a coordinator that denied the token is asked again. It reads its list of tokens this often.
 const DENIED_PAUSE: Duration = Duration::from_secs(1);
+/// What a coordinator may take to answer a long poll whose wait is over, once the client's patience has ended.
+const POLL_ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
 /// A request that is still being retried is logged after this long, and again after each period.
 const FIRST_WARNING_AFTER: Duration = Duration::from_secs(5);
 const WARNING_PERIOD: Duration = Duration::from_secs(30);
@@ -78,11 +80,11 @@ impl Client {
             let quiet_until = request.quiet_until();
             let not_before = if in_flight.is_empty() { quiet_until } else { quiet_until.max(hedge_from) };
             let read_until = |progress: &BTreeMap<_, _>| {
-                progress
-                    .values()
-                    .filter_map(Progress::last_received_at)
-                    .map(|at| at + self.patience)
-                    .fold(give_up_at, Instant::max)
+                let answers = progress.values().filter_map(Progress::last_received_at).map(|at| at + self.patience);
+                // A long poll that was sent again owes no answer until its own wait is over.
+                let polls = progress.values().filter(|_| request.is_long_poll()).filter_map(Progress::began_at);
+                let polls = polls.map(|at| at + request.long_poll_time + self.patience.min(POLL_ANSWER_TIME_MAX));
+                answers.chain(polls).fold(give_up_at, Instant::max)
             };
             tokio::select! {
                 biased;

@@ -18,6 +18,7 @@ pub(crate) struct Progress(Arc<Mutex<Times>>);
 
 #[derive(Default)]
 struct Times {
+    began: Option<Instant>,
     first_sent: Option<Instant>,
     bytes_sent: usize,
     sent: Option<Instant>,
@@ -37,7 +38,13 @@ impl Progress {
 
     /// The attempt sends its body from this offset.
     pub fn begin_at(&self, offset: usize) {
-        self.times().bytes_sent = offset;
+        let mut times = self.times();
+        times.bytes_sent = offset;
+        times.began.get_or_insert_with(Instant::now);
+    }
+
+    pub fn began_at(&self) -> Option<Instant> {
+        self.times().began
     }
 
     pub fn bytes_sent(&self) -> usize {

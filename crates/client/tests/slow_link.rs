@@ -232,3 +232,23 @@ async fn a_coordinator_that_crawls_is_left_for_a_quicker_one() {
         client.with_patience(Duration::from_secs(3600)).submit(vec![0; PARTS * PART_BYTES].into(), "key").await;
     assert_eq!(submitted.unwrap().batch_id, 7);
 }
+
+/// The first poll fails after 16 s, and the outcome comes after 35 s. That is later than one poll and the client's patience.
+#[tokio::test(start_paused = true)]
+async fn a_wait_that_breaks_off_begins_again_with_its_whole_time() {
+    let ((url, listener), began) = (listen(), tokio::time::Instant::now());
+    let answer = async move || {
+        let (seconds, body) = match began.elapsed().as_secs() {
+            ..16 => (16, "<html>"),
+            _ => (35, r#"{"batch_id": 7, "state": "failed", "reason": "no"}"#),
+        };
+        tokio::time::sleep_until(began + Duration::from_secs(seconds)).await;
+        body
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    let client = Client::new(vec![url], "token", None).unwrap().with_patience(Duration::from_secs(10));
+    tokio::select! {
+        outcome = client.outcome(7) => assert_eq!(outcome.unwrap().batch_id, 7),
+        () = turn_the_clock() => unreachable!(),
+    }
+}
