@@ -49,17 +49,32 @@ Only the first was built.
 A worker opens two sets at a time, in whichever order their manifests were read, so the largest came last. The leader's first set now has a head start.
 A coordinator begins with the queues that have a waiting batch. A worker is not told which those are, so with hundreds of sets it may open such a queue's keys late.
 
+A coordinator that had just started did not read ahead until the ledger next changed, which was at the election. It now reads during that wait. And a new leader's
+waiting batches queued for their executors behind every client's upload, so one of 7 MB took 0.6 s to load. They now have turns of their own. Neither change has been timed on a fleet.
+
 Workers that return one by one [no longer fetch each other's keys, or get each other's slices](bugs/restarted-workers-fetched-kept-keys.md). A worker stops warming its
 other sets once a sealed batch wants its cores. It never made shifted copies then. Clients [notice a dead connection](bugs/client-sat-on-a-dead-connection.md) within a second.
 
 ## What stands in the way of 5 s
 
-A run of the old program on 24 workers, with 313 slices, shows the rest.
+Two runs on 24 Zen 4 workers, with 313 slices, show the rest. They had different hosts, and the second had other changes too, though not those two.
 
-- **The members' cold start.** The first bid came 1.4 s after the first coordinator's start, and 0.9 s after the last member's. Workers had dialled again by 0.6 s, and the
-  batch's tasks were out 30 ms after the term began. So nothing is left to gain from reconnecting, or from the leader's wait for its workers.
+| Seconds from the start | The old program | The new |
+|---|---|---|
+| Of every worker, until the waiting batch's tasks are out | 1.2 | 0.5 |
+| … until its proof | 9.3 | 8.7 |
+| Of every coordinator, until a term begins | 1.5 | 0.8 |
+| … until the proof | 5.6 | 6.3 |
+| A calm proof, from its seal | 6.0 to 6.3 | 5.8 |
+
+After the coordinators' return, the quotient's round took 3.0 s in the first run and 3.6 s in the second, and we have not found why. Each fault was tried once.
+No restarted worker fetched a key. **The aim is missed,** chiefly because a calm proof takes longer than 5 s on those machines.
+
+- **The members' cold start.** The first bid came 0.55 to 0.9 s after the last member's start. Workers had dialled again by 0.6 s, and a
+  batch that had been read ahead had its tasks out 30 ms after the term began. So nothing is left to gain from reconnecting, or from the leader's wait for its workers.
 - **A restarted worker has lost its runs.** It builds each witness and its cosets again, and the templates' cosets too. That batch's first three rounds took
   about 160 core-seconds more than the one before, which took about 640 after its seal. The wires' commitments are not made again if the leader has them.
+- **Its first 0.75 s of work leaves a quarter of the cores idle,** and a sixth in the kernel, while it prepares templates and touches new pages. From then on they are 95% busy.
 
 So, by estimate, a waiting batch takes 0.5 s and 1.25 calm proofs from the workers' start. That is 5 s only once a calm proof takes 3.6 s.
 

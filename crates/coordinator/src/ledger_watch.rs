@@ -103,6 +103,7 @@ async fn wake_followers(node: Arc<Node>) {
 /// An entry that changes no queue's record costs nothing for the other queues.
 async fn watch_views(node: Arc<Node>) {
     let (mut confirmed, mut followed) = (node.ledger.confirmed(), None::<(View, Instant)>);
+    let mut started = node.started.subscribe();
     loop {
         let view = confirmed.borrow_and_update().clone();
         if let Some(view) = view {
@@ -114,8 +115,12 @@ async fn watch_views(node: Arc<Node>) {
             }
             node.context.read_ahead(&view, node.has_started() && node.leader().is_none());
         }
-        if let Ok(Err(_closed)) = timeout(KEYS_PERIOD, confirmed.changed()).await {
-            return;
+        tokio::select! {
+            changed = timeout(KEYS_PERIOD, confirmed.changed()) => if let Ok(Err(_closed)) = changed {
+                return;
+            },
+            // After a restart of all, the waiting batches are read during the election.
+            Ok(()) = started.changed() => {}
         }
     }
 }

@@ -29,6 +29,8 @@ static IDLE: Idle<u64, Executor> = Idle::new(32);
 /// A set's last batch that was taken and split again, or else its example. An executor that crashes on it too is itself at fault.
 static CONTROLS: Idle<u64, Bytes> = Idle::new(32);
 static STARTS: Starts = Starts::new(4, Duration::from_millis(250));
+/// A new leader gets every queue's upload at once, and the batches that wait for it must not queue behind those.
+static STARTS_FOR_SAVED: Starts = Starts::new(4, Duration::from_millis(250));
 static SETS_OPENED: AtomicU64 = AtomicU64::new(0);
 /// The default time for each piece of an upload, and for its end. Twice this is less than a client waits for its answer.
 const SECONDS_DEFAULT: u64 = 10;
@@ -105,7 +107,7 @@ impl Splitters {
 
     /// Begins to split an upload. `afresh` asks for a new process, which shares no damaged memory with an earlier one.
     pub async fn begin(&self, afresh: bool) -> Result<Splitting<'_>, NotSplit> {
-        let executor = self.take(afresh).await.map_err(|why| match why {
+        let executor = self.take(afresh, &STARTS).await.map_err(|why| match why {
             NotSplit::Trouble(trouble @ Failure::Trouble(_)) if afresh && self.may_have_standbys => {
                 NotSplit::NoProcess(trouble)
             }
@@ -154,14 +156,15 @@ impl Splitters {
 
     /// Splits a saved batch.
     pub async fn split_saved(&self, body: Bytes, afresh: bool) -> Result<SplitBatch, NotSplit> {
-        self.call_on_taken_batch(afresh, |splitter, limits| splitter.split_saved(body, limits)).await
+        let executor = self.take(afresh, &STARTS_FOR_SAVED).await?;
+        self.call_on_taken_batch(executor, |splitter, limits| splitter.split_saved(body, limits)).await
     }
 
     /// Splits a batch a second time, for the digest of its public inputs. `None` if what was split does not have `digest`.
     /// Otherwise the batch becomes the control.
     pub async fn split_again(&self, body: Bytes, digest: Digest, afresh: bool) -> Result<Option<Digest>, NotSplit> {
-        let shared = body.clone();
-        let digests = self.call_on_taken_batch(afresh, |splitter, limits| splitter.digests(shared, limits)).await?;
+        let (shared, executor) = (body.clone(), self.take(afresh, &STARTS).await?);
+        let digests = self.call_on_taken_batch(executor, |splitter, limits| splitter.digests(shared, limits)).await?;
         if digests.body != digest {
             return Ok(None);
         }
@@ -172,10 +175,9 @@ impl Splitters {
     /// A batch that was taken once is not held to an upload's limits again.
     async fn call_on_taken_batch<T: Send + 'static>(
         &self,
-        afresh: bool,
+        executor: Executor,
         call: impl FnOnce(&mut Splitter, Limits) -> SplitResult<T> + Send + 'static,
     ) -> Result<T, NotSplit> {
-        let executor = self.take(afresh).await?;
         let answer = executor.call(SPLIT_TIME_MAX, u64::MAX, call).await;
         let answer = answer.map_err(NotSplit::Trouble)?.map_err(NotSplit::Invalid)?;
         self.keep(executor);
@@ -187,11 +189,11 @@ impl Splitters {
         self.trouble.lock().as_ref().map(|trouble| format!("the leader could not split the last batch: {trouble}"))
     }
 
-    async fn take(&self, afresh: bool) -> Result<Executor, NotSplit> {
+    async fn take(&self, afresh: bool, starts: &Starts) -> Result<Executor, NotSplit> {
         let turn = tokio::select! {
             biased;
             executor = self.next_idle(), if !afresh => return Ok(executor),
-            turn = STARTS.turn() => turn,
+            turn = starts.turn() => turn,
         };
         if recipe_digest(&self.keys) != self.recipe {
             return Err(NotSplit::Damaged);
