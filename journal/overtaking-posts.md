@@ -18,7 +18,7 @@ was nowhere to be seen. A failed batch's end counted as known while that batch w
 A correction of a batch that still waits does not fit until that batch has failed, and gets 429 until then. To take it at once would also take a batch that has been overtaken by one from the same start.
 
 **Times choose only between true answers.** Both 429 and 409 mean that nothing was saved. The hold of 2 s spares most overlapping batches a repeat. The 409 comes after 5 s, as for a named id. It waits
-while a waiting batch has the same start, while an upload of stated length is open that began within 30 s, and for 30 s while a coordinator is silent. The times count from that body's first seal. The answer is 429 and not 503, since a client stays in doubt after a 503.
+while a waiting batch has the same start, while an upload of stated length is open that began within 30 s, and for 30 s while a coordinator is silent or [a pipe is open](bugs/repeated-post-got-409-beside-a-pipe.md). The times count from that body's first seal. The answer is 429 and not 503, since a client stays in doubt after a 503.
 A held batch keeps its place in its coordinator's line, so a predecessor that ends there later waits out the hold.
 
 **What went.** A coordinator that stops no longer announces that, and exits 250 ms sooner. The first version of this rule had [seven flaws](bugs/post-guard-refused-too-much.md).
@@ -28,4 +28,4 @@ A held batch keeps its place in its coordinator's line, so a predecessor that en
 **What is left.** With no proof and no waiting batch, any start may be the genesis. Such a batch gives way to its parent, and to an earlier upload of stated length whose end is not known yet, but overtakes one that the leader has not heard of, which is then refused.
 Only a genesis that the cluster is told would cure that.
 
-**Tests.** The last nine in `end_to_end/order.rs`, and `a_chained_post_overtakes_none_that_ended_before_it`.
+**Tests.** The last ten in `end_to_end/order.rs`, and `a_chained_post_overtakes_none_that_ended_before_it`.

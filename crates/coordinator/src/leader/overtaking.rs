@@ -22,7 +22,7 @@ use crate::upload::{Seal, Upload};
 
 /// It is ample for a standby to notice its leader and begin to pass an upload on.
 const HOLD_TIME: Duration = Duration::from_secs(2);
-/// For so long, a silent coordinator or a later upload may have the batch before. A body that has not been sent for so long is
+/// For so long, a silent coordinator, a pipe or a later upload may have the batch before. A body that has not been sent for so long is
 /// forgotten.
 const DOUBT_TIME: Duration = Duration::from_secs(30);
 /// Ten heartbeats.
@@ -56,7 +56,7 @@ impl Leader {
     pub(super) async fn wait_for_predecessor(&self, batch: Unnamed<'_>) -> Result<(), Problem> {
         let verdict = loop {
             // In this order, an upload that is saved between the two looks shows in at least one.
-            let (own_began, others) = self.whole_uploads_beside(batch.upload);
+            let (own_began, others, has_pipe) = self.uploads_beside(batch.upload);
             let view = self.term.view();
             let tip = batch.expected_tip(view.state());
             let may_be_first = !batch.link.rewinds && matches!(tip, Tip::Free | Tip::Failure { .. });
@@ -79,7 +79,7 @@ impl Leader {
                 || age < EARLIER_IDS_WAIT_MAX
                 || waiting.any(|link| link.start == batch.link.start)
                 || others.iter().any(|&(_, began)| began < first_seen + DOUBT_TIME)
-                || (age < DOUBT_TIME && self.is_a_coordinator_silent(view.state()));
+                || (age < DOUBT_TIME && (has_pipe || self.is_a_coordinator_silent(view.state())));
             if may_come {
                 let detail = format!("{}. The batch before it may be on its way, so send it again", misfit(tip));
                 return Err(Problem::transient(StatusCode::TOO_MANY_REQUESTS, detail));
@@ -93,18 +93,20 @@ impl Leader {
     }
 
     /// When this upload's first copy began, and the queue's other unsaved uploads, each by the name of its copies and with that
-    /// time. An upload of no stated length may be filling for minutes, so it does not count.
-    fn whole_uploads_beside(&self, upload: &Upload) -> (Instant, Vec<(String, Instant)>) {
+    /// time. An upload of no stated length may be filling for minutes, so the flag says only whether there is such a pipe.
+    fn uploads_beside(&self, upload: &Upload) -> (Instant, Vec<(String, Instant)>, bool) {
         let (state, own_name) = (self.lock(), upload.terms.name_of_copies());
-        let (mut own_began, mut others) = (upload.began, Vec::new());
+        let (mut own_began, mut others, mut has_pipe) = (upload.began, Vec::new(), false);
         for (job, name, began) in state.scheduler.unsaved_uploads(&upload.queue) {
             if name == own_name {
                 own_began = own_began.min(self.clock.moment_of(began));
             } else if state.jobs.get(&job).is_some_and(|it| it.has_length) {
                 others.push((name.to_owned(), self.clock.moment_of(began)));
+            } else {
+                has_pipe = true;
             }
         }
-        (own_began, others)
+        (own_began, others, has_pipe)
     }
 
     fn is_a_coordinator_silent(&self, state: &State) -> bool {

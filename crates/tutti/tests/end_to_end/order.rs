@@ -298,6 +298,23 @@ async fn no_copy_of_a_post_is_refused_for_good_while_the_batch_before_it_is_arri
 }
 
 #[tokio::test]
+async fn a_repeated_post_is_not_refused_for_good_while_the_batch_before_it_comes_from_a_pipe() {
+    let (cluster, batches) = start_chain().await;
+    let (leader, _) = roles(&cluster).await;
+    let mut pipe = Upload::begin(&cluster, &leader, &batches[0]).await;
+    uploads_are_open(&cluster, 1).await;
+    // A lone misfit would get its 409 after 5 s, and this one may after 30 s.
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(7) {
+        let answer = send(&cluster, &leader, &batches[1]).await.answer().await;
+        assert!(answer.status != 409 || began.elapsed() > Duration::from_secs(30), "{answer:?}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    pipe.send(&[]).await;
+    pipe.until_answered().await;
+}
+
+#[tokio::test]
 async fn a_stale_post_is_refused_for_good_though_a_batch_waits() {
     let (cluster, batches) = start_chain().await;
     cluster.hold([batches[0].clone()]).await;
