@@ -40,9 +40,13 @@ async fn receive(call @ Call { node, queue, .. }: &Call, body: Body) -> Answer<R
     let (length, body) = (rest.map(|rest| rest.saturating_add(prefix.len())), (prefix, body));
     // The fresh check refuses at once if the archive is known to be out of reach.
     let may_be_cut_off = readiness::why_not_passing_on(node).is_some();
-    let uploads = match uploads_of(call, &view) {
-        Ok(uploads) if !may_be_cut_off && length.is_none_or(|bytes| uploads.fits(bytes)) => uploads,
-        _ => fresh_uploads(call).await?,
+    let (uploads, view) = match uploads_of(call, &view) {
+        Ok(uploads) if !may_be_cut_off && length.is_none_or(|bytes| uploads.fits(bytes)) => (uploads, view),
+        // A body that is too large now may be the repeat of a batch that only a fresh view has.
+        _ => {
+            let view = call.fresh().await?;
+            (uploads_of(call, &view)?, view)
+        }
     };
     // A repeat needs neither the leader nor room in memory. If this coordinator cannot look it up, the leader does.
     if terms.id.is_none() && terms.key.is_none() {
