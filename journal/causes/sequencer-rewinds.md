@@ -19,9 +19,11 @@ Lost data:
 
 - [The sequencer deleted its receipts](../bugs/sequencer-deletes-its-receipts.md)
 - [`payments prune` deleted too much after payments were cut into other batches](../bugs/recut-payments-misled-prune.md)
+- [The sequencer took zeros over an acknowledged line for a tear](../bugs/sequencer-took-zeros-for-a-tear.md)
 
 Wrong answers:
 
+- [The settler settled a stranger's copy of a sign-up](../bugs/settler-settled-a-copied-sign-up.md)
 - [The sequencer proved an open file that was not the block](../bugs/sequencer-proved-a-stale-open-block.md)
 - [The sequencer rewound another rollup's chain](../bugs/sequencer-took-over-a-chain.md)
 - [The sequencer still rewound a rollup that was in step with it](../bugs/sequencer-took-over-a-chain-in-step.md)

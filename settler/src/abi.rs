@@ -64,6 +64,7 @@ alloy_sol_types::sol! {
         );
         function head() returns (uint64);
         function keys(uint32 index) returns (uint256);
+        function accounts(uint32 index) returns (address owner, uint64 owed, bool escaped);
         function queue(uint64 number) returns (uint128 record, uint64 time, bool refunded);
     }
 

@@ -2,19 +2,21 @@
 //!
 //! Only the blobs are sure to be on disk once a batch is sealed, so the packer's own openings are not used.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::Duration;
-use std::{fs, thread};
+use std::{fs, io, thread};
 
 use alloy_eips::eip4844::{BLS_MODULUS, BYTES_PER_BLOB, Bytes48, kzg_to_versioned_hash};
 use alloy_eips::eip7594::BlobTransactionSidecarEip7594 as Sidecar;
-use alloy_primitives::{B256, U256, keccak256};
+use alloy_primitives::{Address, B256, U256, keccak256};
 use alloy_sol_types::SolValue;
 use anyhow::{Context, Result, ensure};
 use c_kzg::{Blob, CELLS_PER_EXT_BLOB, KzgSettings};
 use tokio::sync::Semaphore;
 
+use crate::bridge;
 use crate::proof::{Binding, Proof};
 
 /// c-kzg passes blobs and their cells by value.
@@ -33,17 +35,23 @@ pub struct Opened {
     pub sidecar: Sidecar,
     /// In `rollup`, two words for each record that is no payment.
     pub bridge: Vec<U256>,
+    pub owners: Owners,
 }
+
+/// Who made each of a batch's sign-ups, by the account's index, if its sequencer has said so.
+pub type Owners = BTreeMap<u32, Address>;
 
 pub fn open(folder: &Path, proof: &Proof, Binding { point, fees, .. }: Binding) -> Result<Opened> {
     let path = folder.join(format!("{point}.blobs"));
     let bridge = fees.map(|_| read_bridge(&path.with_extension("bridge"))).transpose()?;
+    let has_sign_ups = bridge.iter().flat_map(|list| bridge::requests(list)).any(|it| it.sign_up.is_some());
+    let owners = if has_sign_ups { read_owners(&path.with_extension("owners"))? } else { Owners::new() };
     let read = || {
         let opened = open_all(&read_in_time(path.clone())?, point)?;
         let is_bound = draw_point(proof, &opened.sidecar.commitments, bridge.as_deref()) == point;
         let suspects = if bridge.is_some() { "they or the bridge list beside them" } else { "they" };
         ensure!(is_bound, "{suspects} are damaged, or another batch's");
-        Ok(Opened { bridge: bridge.unwrap_or_default(), ..opened })
+        Ok(Opened { bridge: bridge.unwrap_or_default(), owners, ..opened })
     };
     read().with_context(|| format!("cannot use the blobs in {}", path.display()))
 }
@@ -56,6 +64,16 @@ fn read_bridge(path: &Path) -> Result<Vec<U256>> {
         Ok(words.iter().copied().map(U256::from_be_bytes).collect())
     };
     read().with_context(|| format!("cannot use the bridge list in {}", path.display()))
+}
+
+fn read_owners(path: &Path) -> Result<Owners> {
+    let read = || match read_in_time(path.into()) {
+        Err(error) if error.downcast_ref().is_some_and(|it: &io::Error| it.kind() == io::ErrorKind::NotFound) => {
+            anyhow::Ok(Owners::new())
+        }
+        bytes => Ok(serde_json::from_slice(&bytes?)?),
+    };
+    read().with_context(|| format!("cannot use the owners of its sign-ups in {}", path.display()))
 }
 
 /// Blobs of zeros. Their commitments and their proofs are all the point at infinity.
@@ -104,7 +122,7 @@ fn open_one(bytes: &[u8; BYTES_PER_BLOB], point: B256) -> Result<Opened> {
     Ok(Opened {
         openings: [&value[..], &commitment[..], &proof[..]].concat(),
         sidecar: Sidecar::new(vec![bytes.into()], vec![Bytes48::new(*commitment)], cell_proofs),
-        bridge: Vec::new(),
+        ..Opened::default()
     })
 }
 

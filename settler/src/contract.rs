@@ -12,6 +12,7 @@ use serde_json::json;
 use tokio::time::timeout;
 
 use crate::abi::{Base, Checkpoint, Plain, Rollup, WithBlobs};
+use crate::blobs::Owners;
 use crate::bridge::Request;
 use crate::chain::Node;
 use crate::rpc::node_error;
@@ -169,6 +170,20 @@ impl Contract {
         };
         let checks = stream::iter((first..).zip(requests)).map(check).buffer_unordered(REQUESTS_AT_ONCE);
         matches!(timeout(SIDE_READ_TIME_MAX, checks.try_collect()).await, Ok(Ok(())))
+    }
+
+    /// Fails unless these accounts are their owners'. After a reorg, the contract would take a stranger's copy of a sign-up.
+    pub async fn check_owners(&self, owners: &Owners, at: &Position) -> Result<()> {
+        let check = async |(&index, &owner)| {
+            let now = self.get(Rollup::accountsCall { index }, at.block_hash).await?.owner;
+            ensure!(
+                now == owner,
+                "account {index} is {now}'s, and was {owner}'s when the batch was made. If a reorg has changed that, the \
+                 sequencer says what to do"
+            );
+            Ok(())
+        };
+        stream::iter(owners).map(check).buffer_unordered(REQUESTS_AT_ONCE).try_collect().await
     }
 
     pub async fn get<C: SolCall>(&self, call: C, block: B256) -> Result<C::Return> {

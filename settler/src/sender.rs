@@ -184,6 +184,7 @@ impl Sender {
         } else if !self.serves_the_next_requests(&payload, nonce, at).await {
             return Ok(Pooled::NotYet);
         }
+        self.pool.contract.check_owners(&payload.owners, at).await.map_err(unsendable)?;
         // A node may want more than the tip that it suggests, and each kind says so in its own words. So higher tips are
         // tried after any refusal that nothing else explains. Each round starts from the lowest, lest a long trouble of
         // another kind drive the tip up.

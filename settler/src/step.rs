@@ -12,7 +12,7 @@ use crate::abi::Plain::PlainCalls;
 use crate::abi::Rollup::RollupCalls;
 use crate::abi::WithBlobs::WithBlobsCalls;
 use crate::abi::{Base, Checkpoint, Plain, Rollup, WithBlobs};
-use crate::blobs::{self, Opened};
+use crate::blobs::{self, Opened, Owners};
 use crate::proof::{Binding, Proof};
 use crate::{bridge, gas};
 
@@ -26,6 +26,7 @@ pub struct Payload {
     pub input: Bytes,
     pub sidecar: Option<Sidecar>,
     pub bridge: Vec<U256>,
+    pub owners: Owners,
 }
 
 impl Payload {
@@ -39,7 +40,7 @@ impl Payload {
     }
 
     fn of(call: impl SolCall) -> Payload {
-        Payload { input: call.abi_encode().into(), sidecar: None, bridge: Vec::new() }
+        Payload { input: call.abi_encode().into(), sidecar: None, bridge: Vec::new(), owners: Owners::new() }
     }
 }
 
@@ -60,7 +61,7 @@ impl Step {
         match self {
             &Step::ChangeVerifier(verifier) => Ok(Payload::of(Base::changeVerifierCall { verifier })),
             Step::Settle { proof, is_routed } => {
-                let Opened { openings, sidecar, bridge } = match proof.binding {
+                let Opened { openings, sidecar, bridge, owners } = match proof.binding {
                     Some(binding) if proof.has_blobs() => {
                         let folder =
                             blobs_folder.context("it has blobs, so give the packer's STATE.blobs as --blobs")?;
@@ -69,7 +70,7 @@ impl Step {
                     _ => Opened::default(),
                 };
                 let input = settle_call(proof, *is_routed, openings.into(), bridge.clone(), has_settle_from);
-                Ok(Payload { input: input.into(), sidecar: proof.has_blobs().then_some(sidecar), bridge })
+                Ok(Payload { input: input.into(), sidecar: proof.has_blobs().then_some(sidecar), bridge, owners })
             }
         }
     }

@@ -13,9 +13,9 @@ use tracing::{info, warn};
 use tutti_client::{BatchWriter, Client, Error, Rewind, Submitted};
 use tutti_payments::{Blobs, Packable, Packing, Sealed, Snapshot, State, UndoLog};
 
-use crate::block_file;
+use crate::block_file::{self, Contents, Owners};
 use crate::cluster::Cluster;
-use crate::folder::{Folder, OpenBlock, exists};
+use crate::folder::{Folder, OpenBlock, exists, write_json};
 
 const POLL_PERIOD: Duration = Duration::from_millis(5);
 /// Payments are packed together for so long, since many at once cost less each. The block's close cuts that short.
@@ -87,14 +87,15 @@ impl<R: Packable> Filling<R> {
     /// Follows the block until it is closed, and seals its batch. `None` if it must be sent whole instead.
     async fn pack_open(&self, before: &Snapshot, state: &mut State<R>, mut open: OpenBlock) -> Result<Option<Sent>> {
         let (mut writer, upload) = self.open_batch();
-        let mut packer = state.packer(self.packing);
+        let (mut packer, mut all_owners) = (state.packer(self.packing), Owners::new());
         info!(block = self.block, "open");
         loop {
             let gathered = Instant::now() + GATHERING_TIME;
-            let Some((payments, is_closed)) = open.read::<R>()? else {
+            let Some((Contents { operations: payments, owners, .. }, is_closed)) = open.read::<R>()? else {
                 warn!(block = self.block, "it was closed with other contents than it had, so it will be sent whole");
                 return Ok(None);
             };
+            all_owners.extend(owners);
             // A mempool that hears of seals is this program's own, and has checked the signatures a moment ago.
             if self.seals.is_some() { packer.extend_signed(&payments) } else { packer.extend(&payments) }?;
             if is_closed {
@@ -107,18 +108,18 @@ impl<R: Packable> Filling<R> {
             }
             tokio::time::timeout_at(gathered, self.closed()).await.unwrap_or(Ok(()))?;
         }
-        let blobs = self.seal(packer.seal(), before, state, writer)?;
+        let blobs = self.seal(packer.seal(), &all_owners, before, state, writer)?;
         Ok(Some(Sent { upload, blobs }))
     }
 
     /// Packs the whole block at once.
     async fn pack_closed(&self, before: &Snapshot, state: &mut State<R>) -> Result<Sent> {
         self.closed().await?;
-        let payments = block_file::read::<R>(&self.folder.block(self.block))?.operations;
+        let Contents { operations: payments, owners, .. } = block_file::read::<R>(&self.folder.block(self.block))?;
         let mut packer = state.packer(self.packing);
         packer.extend(&payments)?;
         let (writer, upload) = self.open_batch();
-        let blobs = self.seal(packer.seal(), before, state, writer)?;
+        let blobs = self.seal(packer.seal(), &owners, before, state, writer)?;
         Ok(Sent { upload, blobs })
     }
 
@@ -133,6 +134,7 @@ impl<R: Packable> Filling<R> {
     fn seal(
         &self,
         sealed: Sealed<R::Field>,
+        owners: &Owners,
         before: &Snapshot,
         after: &State<R>,
         mut writer: BatchWriter,
@@ -140,13 +142,14 @@ impl<R: Packable> Filling<R> {
         let _held = self.folder.hold_state()?;
         let (keep, list) = (
             // After a reorg, another block takes this number.
-            || sealed.blobs.as_ref().map(|blobs| blobs.keep(&self.folder.state())).transpose(),
+            || sealed.blobs.as_ref().map(|blobs| self.keep(blobs, owners)).transpose(),
             || self.folder.sealed().add(&self.cluster, self.batch_id, self.packing.blobs),
         );
         // By this record the sequencer knows the proof for its own, even if the answer to the seal never comes.
         let record = || UndoLog::of_rules::<R>(&self.folder.state()).record(before, after);
         let (recorded, (kept, listed)) = rayon::join(record, || rayon::join(keep, list));
-        recorded.and(kept)?;
+        recorded?;
+        kept?;
         listed?;
         if let Some(seals) = &self.seals {
             seals.send((self.block, after.clone())).ok().context("the mempool has stopped")?;
@@ -154,6 +157,12 @@ impl<R: Packable> Filling<R> {
         writer.write(sealed.bytes);
         writer.seal();
         Ok(sealed.blobs)
+    }
+
+    /// The contract takes a stranger's copy of a sign-up for the original, so the settler is told who made each.
+    fn keep(&self, blobs: &Blobs, owners: &Owners) -> Result<()> {
+        let kept = blobs.keep(&self.folder.state())?;
+        if owners.is_empty() { Ok(()) } else { write_json(&kept.with_extension("owners"), owners) }
     }
 
     /// The upload runs in a task of its own, so that packing does not hold it up.

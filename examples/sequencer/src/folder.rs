@@ -31,7 +31,7 @@ pub struct OpenBlock {
 }
 
 /// Some payments, and whether they are the last of their block.
-type Part<T> = (Vec<T>, bool);
+type Part<T> = (block_file::Contents<T>, bool);
 
 impl OpenBlock {
     /// The payments that are new since the last call. `None` if the closed block is not what was read, as when a mempool
@@ -47,7 +47,7 @@ impl OpenBlock {
         let lines_end = unparsed.iter().rposition(|&byte| byte == b'\n').map_or(0, |last| last + 1);
         let end = if is_closed { unparsed.len() } else { lines_end };
         self.parsed += end;
-        Ok(Some((block_file::parse::<R>(&unparsed[..end])?.operations, is_closed)))
+        Ok(Some((block_file::parse::<R>(&unparsed[..end])?, is_closed)))
     }
 }
 
@@ -70,6 +70,11 @@ impl Folder {
 
     pub fn open_block(&self, block: u64) -> PathBuf {
         self.0.join(format!("blocks/{block}.open"))
+    }
+
+    /// How many lines of the open block have been acknowledged.
+    pub fn line_count(&self) -> PathBuf {
+        self.0.join("acknowledged.json")
     }
 
     pub fn blobs(&self, block: u64) -> PathBuf {
@@ -96,6 +101,11 @@ impl Folder {
     /// Returned operations that were dropped since one of their accounts had changed hands.
     pub fn barred(&self) -> PathBuf {
         self.0.join("barred.json")
+    }
+
+    /// Accounts that a reorg has given to a stranger, in blocks that are settled.
+    pub fn strangers(&self) -> PathBuf {
+        self.0.join("strangers.json")
     }
 
     /// Where the blocks in `abandoned/` start and end.

@@ -95,6 +95,19 @@ pub async fn nothing_is_paid_for_a_changed_request_behind_a_sound_batch(rollup: 
     }
 }
 
+/// The sequencer saw another account make the sign-up, or else the one that the contract has.
+pub async fn no_batch_is_settled_for_a_strangers_copy_of_a_sign_up(rollup: &Rollup) {
+    for is_copied in [true, false] {
+        let stage = with_a_sign_up(rollup).await;
+        let owner = stage.chain.view(accountsCall { index: 1 }).await.owner;
+        let owners = json!({ "1": if is_copied { Address::repeat_byte(7) } else { owner } });
+        fs::write(publish(&stage, &[sign_up()]).await.with_extension("owners"), owners.to_string()).unwrap();
+        let settler = stage.settler("");
+        settler.says(if is_copied { "when the batch was made" } else { "sent: settle batch 1" }).await;
+        assert_eq!(stage.gateway.record().sent.len(), usize::from(!is_copied));
+    }
+}
+
 /// The node refuses a transaction that could cost more than an ether, as a full list would at half of the caps.
 pub async fn the_longest_list_stays_within_the_nodes_cap_on_fees(rollup: &Rollup) {
     let stage = with_a_sign_up(rollup).await;

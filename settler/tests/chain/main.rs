@@ -45,6 +45,7 @@ async fn each_batch_settles_once_whatever_happens() {
         start(scope, rollup, bridge::nothing_is_paid_for_a_changed_request_or_after_a_freeze);
         start(scope, rollup, bridge::an_abandoned_batch_is_withdrawn_after_a_restart);
         start(scope, rollup, bridge::nothing_is_paid_for_a_changed_request_behind_a_sound_batch);
+        start(scope, rollup, bridge::no_batch_is_settled_for_a_strangers_copy_of_a_sign_up);
         start(scope, rollup, bridge::the_longest_list_stays_within_the_nodes_cap_on_fees);
         start(scope, rollup, readings::a_node_that_is_down_at_the_start_and_then_behind);
         start(scope, rollup, readings::a_node_with_no_old_states);

@@ -24,6 +24,9 @@ sol! {
     function queue(uint64 number) returns (uint128 record, uint64 time, bool refunded);
     function keys(uint32 index) returns (bytes32);
     function accounts(uint32 index) returns (address owner, uint64 owed, bool escaped);
+    function verifier() returns (address);
+    function keyDigest() returns (bytes32);
+    function verifierOf(bytes32 key) returns (address);
 }
 
 #[derive(Clone)]
@@ -93,6 +96,13 @@ impl Contract {
     /// How many requests it has had. `None` before it was deployed.
     pub async fn tail(&self, at: &Header) -> Result<Option<u64>> {
         self.node.view(self.address, tailCall {}, at.hash).await
+    }
+
+    /// Whether the verifier in use, or its router, takes the proofs of the key with this digest.
+    pub async fn uses(&self, key: B256, at: &Header) -> Result<bool> {
+        let verifier = self.get(verifierCall {}, at).await?;
+        Ok(self.node.view(verifier, keyDigestCall {}, at.hash).await? == Some(key)
+            || self.node.view(verifier, verifierOfCall { key }, at.hash).await?.is_some_and(|it| !it.is_zero()))
     }
 
     /// Each of these requests, with its time.

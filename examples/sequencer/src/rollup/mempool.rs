@@ -143,7 +143,7 @@ pub struct Mempool {
     pub waiting: VecDeque<Request>,
     /// How many requests the contract has had, final or not. Until that is known, it may be any number.
     pub tail: u64,
-    returned: Returned,
+    pub returned: Returned,
     /// The last block that the contract has.
     pub settled: u64,
     /// The sequencer is about to exit, as after a write that has failed. Memory and disk may then differ.
@@ -338,9 +338,11 @@ impl Mempool {
     /// Puts the accounts on top of the latest state that the packer has made, so that the two share their memory.
     fn hear_of_seals(&mut self) {
         while let Ok((block, state)) = self.seals.try_recv() {
+            // A block that is proven again may be older than all that are remembered.
+            let is_new = block > self.sealed;
             self.sealed = self.sealed.max(block);
             self.ends.retain(|&number, _| number + ENDS_REMEMBERED > block);
-            if self.ends.insert(block, state.checkpoint_words()).is_none() {
+            if self.ends.insert(block, state.checkpoint_words()).is_none() && is_new {
                 self.accounts = Overlay::new(&state);
                 let later = self.closed.range(block + 1..).map(|(_, block)| block).chain([&self.open]);
                 for &operation in later.flat_map(|block| &block.operations) {

@@ -12,6 +12,7 @@ mod chain;
 mod contract;
 mod limits;
 mod mempool;
+mod reproving;
 mod requests;
 mod returned;
 mod routes;
@@ -29,7 +30,7 @@ use tokio::net::TcpListener;
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::{Mutex, mpsc};
 use tokio_util::task::AbortOnDropHandle;
-use tracing::info;
+use tracing::{info, warn};
 use tutti_client::api::spell_state;
 use tutti_payments::{
     BRIDGE_RECORDS_MAX, Blobs, CheckpointWords, FEE_BITS, Overlay, Packing, RollupRules, Rules, State,
@@ -37,6 +38,7 @@ use tutti_payments::{
 
 use self::contract::Contract;
 use self::mempool::{Mempool, Policy};
+use self::reproving::Reproving;
 use self::watcher::{Overtaken, Seen, Watcher};
 use crate::cluster::Cluster;
 use crate::folder::{Folder, exists};
@@ -130,11 +132,24 @@ pub async fn run(
     let listener = TcpListener::bind(&options.listen).await.context("cannot listen at --listen")?;
     let mut stop = signal(SignalKind::terminate())?;
     println!("Listening on http://{}", listener.local_addr()?);
+    let mut reproving = Reproving { contract, folder: folder.clone(), mempool: mempool.clone(), tried: None };
     // Tasks of their own, since packing holds this thread.
     let committing = AbortOnDropHandle::new(tokio::spawn(mempool::commit_posts(mempool, posted)));
     let watching = AbortOnDropHandle::new(tokio::spawn(watcher.watch()));
     let _serving = AbortOnDropHandle::new(tokio::spawn(routes.serve(listener)));
-    let proving = async { sequencer.telling(seals).run(&cluster.identified().await?, keys, packing, last_block).await };
+    let proving = async {
+        let cluster = cluster.identified().await?;
+        loop {
+            let block = tokio::select! {
+                ended = sequencer.telling(seals.clone()).run(&cluster, keys, packing, last_block) => return ended,
+                block = reproving.until_stuck(&cluster) => block,
+            };
+            warn!(block, "the contract refuses its keys, and the queue has left those, so it will be proven again");
+            sequencer = Sequencer::open(folder.clone(), |_| bail!("progress.json is missing"))?;
+            let last_kept = sequencer.proven().0.min(block - 1);
+            sequencer.rewind(last_kept, None, "").await?;
+        }
+    };
     tokio::select! {
         ended = proving => ended,
         ended = committing => ended?,

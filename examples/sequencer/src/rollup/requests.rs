@@ -13,7 +13,7 @@ use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use tokio::task::block_in_place;
 use tokio::time::sleep;
-use tracing::warn;
+use tracing::{error, warn};
 use tutti_payments::{BRIDGE_RECORDS_MAX, Kind, RollupRules};
 
 use super::Shared;
@@ -27,6 +27,8 @@ use crate::folder::{Folder, exists};
 const AGE_AS_GOOD_AS_FINAL_S: u64 = 24 * 60 * 60;
 /// Enough that a block which opens finds all the requests that it has room for.
 const WAITING_MAX: u64 = 2 * BRIDGE_RECORDS_MAX as u64;
+/// After a reorg, the sign-ups in so many settled blocks are compared too. A settler may have been quicker than finality.
+const SETTLED_BLOCKS_COMPARED: u64 = 128;
 /// Anyone can queue more requests than a node will serve at once. A look keeps what it has read by then.
 const READING_TIME_MAX: Duration = Duration::from_secs(10);
 
@@ -94,7 +96,9 @@ impl Requests {
             None => false,
         };
         if !stands {
-            self.doubted = Some((firm.block, self.in_blocks(latest.unsettled.start).await.map_err(Alarm)?));
+            let settled_blocks = if anchor.is_some() { SETTLED_BLOCKS_COMPARED } else { 0 };
+            let in_blocks = self.in_blocks(latest.unsettled.start, settled_blocks).await;
+            self.doubted = Some((firm.block, in_blocks.map_err(Alarm)?));
         }
         let had_doubt = self.doubted.is_some();
         self.compare(firm.block, latest.unsettled.start, tail, vouched).await?;
@@ -129,7 +133,10 @@ impl Requests {
     async fn compare(&mut self, at: Header, first_unsettled: u64, tail: u64, vouched: u64) -> Result<()> {
         let Some((witness, doubted)) = &mut self.doubted else { return Ok(()) };
         *witness = at;
-        doubted.retain(|&(number, ..)| number >= first_unsettled);
+        // The contract has checked all of a settled request but its owner.
+        while doubted.front().is_some_and(|&(number, _, ours)| number < first_unsettled && ours.owner.is_none()) {
+            doubted.pop_front();
+        }
         let first = doubted.front().map_or(0, |&(number, ..)| number);
         let read = self.contract.requests(first..tail.min(first + doubted.len() as u64), &at);
         let mut read = pin!(read.take_until(sleep(READING_TIME_MAX)));
@@ -137,13 +144,25 @@ impl Requests {
             let is_same = if number < tail {
                 let (its, _) =
                     read.next().await.ok_or_else(|| anyhow!("requests are being compared with the chain's"))??;
-                its.operation == ours.operation && ours.owner.is_none_or(|owner| its.owner == Some(owner))
+                (number < first_unsettled || its.operation == ours.operation)
+                    && ours.owner.is_none_or(|owner| its.owner == Some(owner))
             } else {
                 // With no anchor for it, nothing shows that the node has come as far as this request.
-                ensure!(number < vouched, "the Ethereum node does not have request {number} as final yet");
+                ensure!(
+                    (first_unsettled..vouched).contains(&number),
+                    "the Ethereum node does not have request {number} as final yet"
+                );
                 false
             };
-            if !is_same {
+            if !is_same && number < first_unsettled {
+                let index = ours.operation.from;
+                let mut mempool = self.mempool.lock().await;
+                block_in_place(|| mempool.returned.bar_stranger(index)).map_err(Alarm)?;
+                error!(
+                    "a reorg has given account {index} to a stranger, and block {block} is settled all the same. That account is \
+                     paid nothing more. To drop the payments to it that are not settled, stop the settler, and rewind"
+                );
+            } else if !is_same {
                 let words = anyhow!(
                     "the chain does not have request {number} as block {block} does, since a reorg has passed finality. Start the \
                      sequencer again when the chain has the lost requests. If it says this again, run `rewind {}`",
@@ -156,8 +175,10 @@ impl Requests {
         Ok(())
     }
 
-    /// The requests from `first` on that are in blocks. Those that wait are forgotten, and will be read again.
-    async fn in_blocks(&self, first: u64) -> Result<InBlocks> {
+    /// The requests from `first` on that are in blocks, and those in the last `settled_blocks`. Those that wait are forgotten, and
+    /// will be read again.
+    async fn in_blocks(&self, first: u64, settled_blocks: u64) -> Result<InBlocks> {
+        let passed_over = self.mempool.lock().await.settled.saturating_sub(settled_blocks);
         let (mut end, (mut block, mut operations, mut owners)) = {
             let mut mempool = self.mempool.lock().await;
             mempool.waiting.clear();
@@ -167,14 +188,15 @@ impl Requests {
         let mut found = VecDeque::new();
         loop {
             let requests = operations.iter().rev().filter(|operation| !operation.kind.is_signed());
-            for (&operation, number) in requests.zip((first..end).rev()) {
+            for (&operation, number) in requests.zip((if settled_blocks > 0 { 0 } else { first }..end).rev()) {
                 let owner = owners.get(&operation.from).copied().filter(|_| operation.kind == Kind::SignUp);
                 found.push_front((number, block, Request { operation, owner }));
                 end = number;
             }
             block -= 1;
             // Earlier requests are in the state that this folder began with, or in blocks that were deleted as final.
-            if end <= first || !exists(self.folder.block(block))? {
+            let is_enough = end <= first && (settled_blocks == 0 || block <= passed_over);
+            if is_enough || !exists(self.folder.block(block))? {
                 return Ok(found);
             }
             let contents = block_in_place(|| block_file::read::<RollupRules>(&self.folder.block(block)))?;

@@ -5,8 +5,11 @@
 //! An operation names its accounts by index, and a reorg may give an index to somebody else. Such an operation is *barred*:
 //! it is still validly signed, and anyone who has seen it could post it again. If nobody has the index now, the bar ends
 //! when its old owner signs up there again.
+//!
+//! A stranger's sign-up that is settled already cannot be undone. That account is then paid nothing more, and withdraws nothing.
+//! The holder of its key can still pay its balance to another account.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::fmt::Display;
 
 use anyhow::Result;
@@ -36,6 +39,12 @@ pub struct Returned {
     /// Each with the owners whose return ends the bar. With none, it is for good.
     barred: BTreeMap<Signed, Owners>,
     is_barred_saved: bool,
+    strangers: BTreeSet<Stranger>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Stranger {
+    index: u32,
 }
 
 /// All that an operation's signature covers.
@@ -60,6 +69,7 @@ impl Returned {
         };
         let barred: Vec<(Signed, Owners)> = read_checked(&folder.barred())?.unwrap_or_default();
         Ok(Returned {
+            strangers: read_checked(&folder.strangers())?.unwrap_or_default(),
             folder,
             has_file,
             is_checked,
@@ -74,7 +84,14 @@ impl Returned {
     }
 
     pub fn bars(&self, operation: &Operation) -> bool {
-        self.barred.contains_key(&Signed::of(operation))
+        let index = if operation.kind == Kind::Withdrawal { operation.from } else { operation.to };
+        self.barred.contains_key(&Signed::of(operation)) || self.strangers.contains(&Stranger { index })
+    }
+
+    /// Records that a stranger has this account for good.
+    pub fn bar_stranger(&mut self, index: u32) -> Result<()> {
+        self.strangers.insert(Stranger { index });
+        write_checked(&self.folder.strangers(), &self.strangers)
     }
 
     /// Call this for each request that enters a block.

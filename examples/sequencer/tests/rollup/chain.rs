@@ -208,7 +208,7 @@ pub fn a_reorg_costs_nothing_before_finality_and_only_the_changed_request_after(
     eventually("the sequencer has seen that", || api.get("status")["settled_block"] == 4);
 }
 
-/// The contract does not take the second keys yet. Block 2's proof shows that the sequencer has gone on under the first.
+/// The contract does not take the second keys yet. The sequencer is not restarted.
 pub fn a_block_is_proven_again_when_a_change_of_keys_within_the_notice_is_called_off() {
     const CIRCUIT: &str = "--circuit rollup --curve bls12-381";
     let rollup = Rollup::start(&format!("{CIRCUIT} --payments 2 --coordinator-flag=--workers-needed=0"));
@@ -232,6 +232,10 @@ pub fn a_block_is_proven_again_when_a_change_of_keys_within_the_notice_is_called
     chain.settle(&folder, 1).unwrap_err();
     operate("keys switch first");
     chain.pay(depositCall { index: 1 }, 1000);
+    eventually("the block is proven again", || {
+        let is_first_abandoned = folder.join("abandoned/1.1.json").try_exists().unwrap();
+        is_first_abandoned && rollup.receipt(1).try_exists().unwrap()
+    });
     prove(2);
-    assert!(chain.settle(&folder, 1).is_ok(), "known issue: the block keeps a proof that the contract refuses");
+    (1..=2).for_each(|block| _ = chain.settle(&folder, block).unwrap());
 }

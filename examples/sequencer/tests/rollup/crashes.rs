@@ -77,6 +77,10 @@ pub fn a_torn_tail_is_left_out_and_other_damage_stops_it() {
         let sandbox = Sandbox::new(100, 1);
         drop(sandbox.serve(""));
         fs::write(sandbox.path("blocks/1.open"), bytes).unwrap();
+        // Only the lines before the last have been acknowledged.
+        if !bytes.contains(&b'\n') {
+            fs::remove_file(sandbox.path("acknowledged.json")).unwrap();
+        }
         sandbox
     };
     let end = whole.len();

@@ -120,19 +120,19 @@ pub fn a_smaller_capacity_limits_only_new_blocks() {
     says("saved block=2");
 }
 
-pub fn zeros_over_the_last_acknowledged_line_stop_it_or_lose_nothing() {
+/// Zeros overwrite the line's end, or the file is cut in that line or before it.
+pub fn the_loss_of_the_last_acknowledged_line_stops_it() {
     let sandbox = Sandbox::new(100, 1);
     let Serving { process, api } = sandbox.serve("");
     [0, 1].into_iter().for_each(|nonce| _ = api.takes(&payment(1, 0, 1, nonce)));
-    let balance = api.balance(1);
     drop(process);
-    let mut bytes = fs::read(sandbox.path("blocks/1.open")).unwrap();
-    let end = bytes.len();
-    bytes[end - 9..].fill(0);
-    fs::write(sandbox.path("blocks/1.open"), bytes).unwrap();
-    let mut process = Running(sandbox.run("").stdout(Stdio::piped()).spawn().unwrap());
-    if let Some(line) = BufReader::new(process.0.stdout.take().unwrap()).lines().next() {
-        let api = Api { url: line.unwrap().strip_prefix("Listening on ").unwrap().into(), http: stand_ins::http() };
-        assert_eq!(api.balance(1), balance, "known issue: an acknowledged payment is dropped");
+    let (path, whole) = (sandbox.path("blocks/1.open"), fs::read(sandbox.path("blocks/1.open")).unwrap());
+    let (cut, start) = (&whole[..whole.len() - 9], whole.trim_ascii_end().iter().rposition(|&it| it == b'\n').unwrap());
+    for damaged in [&[cut, &[0; 9]].concat(), cut, &whole[..=start]] {
+        fs::write(&path, damaged).unwrap();
+        fails_saying(sandbox.run(""), "lacks operations that were acknowledged");
     }
+    // A tear after those lines is only a tear.
+    fs::write(&path, [&whole, &whole[..9], &[0; 9]].concat()).unwrap();
+    assert_eq!(sandbox.serve("").api.takes(&payment(1, 0, 1, 1)), 1);
 }

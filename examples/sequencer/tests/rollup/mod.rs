@@ -33,6 +33,9 @@ pub fn trials() -> impl Iterator<Item = Trial> {
     }
     let tests = named![
         chain::a_reorg_costs_nothing_before_finality_and_only_the_changed_request_after,
+        chain::a_block_is_proven_again_when_a_change_of_keys_within_the_notice_is_called_off,
+        damage::the_loss_of_the_last_acknowledged_line_stops_it,
+        nodes::a_stranger_whose_copied_sign_up_is_settled_is_paid_nothing_more,
         crashes::nothing_that_was_acknowledged_is_lost_to_a_kill,
         crashes::a_torn_tail_is_left_out_and_other_damage_stops_it,
         crashes::a_rewind_puts_back_all_that_did_not_depend_on_a_changed_request,
@@ -56,12 +59,7 @@ pub fn trials() -> impl Iterator<Item = Trial> {
         routes::requests_wait_for_finality_or_a_day_and_for_nothing_else,
         routes::sizes_rates_and_the_backlog_have_limits,
     ];
-    let known_issues = named![
-        chain::a_block_is_proven_again_when_a_change_of_keys_within_the_notice_is_called_off,
-        damage::zeros_over_the_last_acknowledged_line_stop_it_or_lose_nothing,
-        nodes::a_rebuilt_folder_waits_for_a_node_that_lacks_a_batch_of_payments,
-        nodes::a_copied_sign_up_stops_it_though_its_block_is_settled,
-    ];
+    let known_issues = named![nodes::a_rebuilt_folder_waits_for_a_node_that_lacks_a_batch_of_payments,];
     let passing = tests.into_iter().map(|(name, test)| {
         Trial::test(name, move || {
             test();

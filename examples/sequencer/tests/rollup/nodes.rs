@@ -151,15 +151,21 @@ pub fn a_rebuilt_folder_waits_for_a_node_that_lacks_a_batch_of_payments() {
     assert!(log.contains("node is behind"), "{log}");
 }
 
-pub fn a_copied_sign_up_stops_it_though_its_block_is_settled() {
-    let sandbox = Sandbox::new(100, 2);
-    sandbox.serve("").api.takes(&payment(1, 2, 500, 0));
-    drop(sandbox.serve(""));
-    sandbox.world().strangers.push(2);
-    sandbox.settle(&sandbox.blocks());
-    let (_process, log) = start_until(&sandbox, "a reorg");
-    assert!(!log.contains("Listening on"), "known issue: it goes on, though a stranger has the account");
-    assert!(log.contains("a reorg"), "{log}");
+/// With no stranger, the reorg has changed only a request that is in no block.
+pub fn a_stranger_whose_copied_sign_up_is_settled_is_paid_nothing_more() {
+    for (stranger, status) in [(2, 422), (9, 200)] {
+        let sandbox = Sandbox::new(100, 2);
+        sandbox.serve("").api.takes(&payment(1, 2, 500, 0));
+        drop(sandbox.serve(""));
+        sandbox.world().strangers.push(stranger);
+        sandbox.settle(&sandbox.blocks());
+        let withdrawal = signed(Operation { kind: Kind::Withdrawal, fee: 1000, ..draft(2, 2, 5, 1) });
+        for _ in 0..2 {
+            let Serving { process: _process, api } = sandbox.serve("");
+            api.takes(&payment(2, 1, 400, 0));
+            assert_eq!([payment(1, 2, 7, 1), withdrawal].map(|it| api.post(&text(&it)).0), [status; 2]);
+        }
+    }
 }
 
 /// A stranger gets account 2, with another key, or with a copy of the whole sign-up.
