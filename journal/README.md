@@ -121,6 +121,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [A slow leader gives way to a far quicker one](slow-leader.md) | a slow zone kept its heartbeats going, and every save and round crossed its path | a leader that only loses packets stays for half a minute |
 | [The leader forwards its replies to the standbys](forwarding.md) | a third of the workers are lost with the leader, and all their work was done again | a few MB for each batch to each standby, and a hash of each input |
 | [Most coordinators depose a leader after 0.35 s, and none counts its own stalls](takeover.md) | each tenth of a second with no leader is a tenth on the worst wait | coordinators need round trips under 0.3 s |
+| [The leader vouches in the archive for an id before a client hears of it](vouching.md) | a restore could not tell an acknowledged last batch from a loser | one more write for each save |
 | [A fault is a limit only if two runs look the same and need different answers](limits.md) | three bugs had been called unavoidable | each limit needs its argument |
 | [Published proofs chain, and a batch can be cancelled](chain.md) | no contract accepts a proof that is built on a failed batch | clients must keep their batches in order |
 

@@ -28,6 +28,8 @@ One pure function, `Evidence::is_kept_by`, says whether a chain keeps it: the ch
 
 Evidence also keeps a restore from [trusting the last entry](bugs/a-restore-kept-a-loser.md) of an archive that has gone back.
 
+Another ledger's evidence [stays its finder's](bugs/wrong-mark-halts-for-good.md), who takes it back once the operator has taken that mark away.
+
 A restore still merges nothing. Waiting batches and settings beyond a hole are given up, and the plan names each queue whose settings or keys go back.
 
 ## The test

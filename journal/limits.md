@@ -7,6 +7,7 @@ No program can be right in both runs. What is left to choose is to stop, or to s
 
 Three faults were once listed with no such argument, and were bugs: [serving through an outage of the archive by default](etcd-ledger/archive-outages.md),
 [one copy of pruned outcomes](bugs/pruned-outcomes-had-one-copy.md), and [a paused member that shows as working](bugs/paused-member-showed-as-working.md).
+A fourth had the argument, and [was cured by storing more](vouching.md), so that its two runs differ.
 
 ## Every copy is gone
 
@@ -55,20 +56,12 @@ silent, that may be the silent one. The archive then forgets, and the mirrors re
 A `POST` whose key has been lost looks like a `POST` with a new key. The cluster can accept both or refuse both. While a damaged pack may still be mended, it refuses every key in that pack's range.
 After a restore it must take new batches again, so it takes the repeat too. A client that names the batch's id tells the two apart. Where the key has survived, [the 202 names the lost id](bugs/a-lost-batch-got-a-second-id-in-silence.md).
 
-## A last entry whose rival has left no trace
-
-The archive ends in a batch that nothing attests, and every mirror is lost. In one run, that batch was confirmed. In the other it never was: the archive forgot it, its id went to a rival, and the archive was then put back.
-The archive holds the same bytes in both runs, and the operator gives the same `--last-id`. The first run needs that batch kept, and the second needs its id to show as lost.
-
-A restore keeps the batch, as a takeover must in the same state. To drop it [lost acknowledged batches](bugs/a-restore-dropped-the-last-entry.md) after a fault of the mirrors alone. To ask would stop most restores of a busy cluster, with a question
-that only a comparison of the batches' contents can answer. [Any trace of a later confirmed entry](bugs/a-restore-kept-a-loser.md), such as a `--mark-file` leaves, makes the restore give the batch up. The model shows the second run as `RivalLeavesNoTrace`.
-
 ## A sign-up that a stranger copies after a deep reorg
 
 A block that pays a new account is proven, and its settlement is signed. A reorg past finality then removes that account's sign-up, and a stranger signs up with the same key and amount, at the same index.
 In another run, the owner's own sign-up is mined again. The contract compares a request's kind, index, key and amount with the proof, and those are the same in both runs. It must settle the block in the second run, so it does in the first.
 
-The sequencer [notices the new owner](bugs/a-reorg-made-the-sequencer-pay-a-stranger.md), but only once the new chain is final, and anyone who has the signed transaction can send it sooner.
+The settler [signs no new transaction](bugs/settler-settled-a-copied-sign-up.md) for such a block, but anyone who has the old one can send it.
 This limit is that of the circuit's keys and of the deployed contracts. A circuit whose proofs named each account's owner would not have it.
 
 ## An entry that nobody can read

@@ -8,6 +8,6 @@
 
 **Fix.** The archive's last entry counts as safe only if nothing shows a confirmed entry, in its slot or beyond, that the chain lacks.
 
-**Cost.** A restore from an archive that is known to have gone back can give up one more entry. With no such evidence the fault remains, as [a limit](../limits.md#a-last-entry-whose-rival-has-left-no-trace).
+**Cost.** A restore from an archive that is known to have gone back can give up one more entry. With no such evidence the fault remained, [until the leader vouched for its ids](a-restore-kept-a-loser-whose-rival-left-no-trace.md).
 
 **Test.** `a_restore_keeps_no_last_entry_of_an_archive_that_a_mark_shows_to_have_gone_back`.

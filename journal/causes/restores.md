@@ -82,6 +82,11 @@ Other broken promises:
 - [An archive with a leftover `backup-end` lost its last batch as `--from`](../bugs/a-leftover-end-cost-a-restore-its-last-batch.md)
 - [A backup wrote into its own archive through another mount](../bugs/a-backup-wrote-into-its-own-archive.md)
 - [Another ledger's mark cost a restore an acknowledged batch](../bugs/another-ledgers-mark-cost-a-restore-a-batch.md)
+- [`lost_batch_id` was given for other bytes](../bugs/lost-batch-id-was-given-for-other-bytes.md)
+- [A restore kept a loser whose rival had left no trace](../bugs/a-restore-kept-a-loser-whose-rival-left-no-trace.md)
+- [A disk that turned up after a restore did not give back its last proof](../bugs/late-disk-kept-its-last-proof.md)
+- [A restore gives up waiting batches and settings beyond a hole](../bugs/restore-gives-up-changes-beyond-a-hole.md)
+- [A plain `init` made a second ledger beside stopped coordinators](../bugs/init-made-a-second-ledger.md)
 - [A fork asked for a flag that it does not take](../bugs/a-fork-asked-for-a-flag-that-it-lacks.md)
 - [The repeat of a restore that had ended advised a new ledger](../bugs/repeated-restore-advised-a-new-ledger.md)
 - [After a restore from a backup, `last_pruned` counted outcomes that the archive still served](../bugs/restore-called-archived-outcomes-gone.md)

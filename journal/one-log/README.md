@@ -54,8 +54,7 @@ Each folder of [models/](models/) has no dependencies, and its `results/` has th
 Two mutants shaped the rules. If mirrors are written beside the boundary's read, resumed mirrors take an entry from a freed slot. If `Found` takes
 an unattested entry, an id can get a loser's outcome.
 
-The model's restore keeps the archive's last entry if nothing shows a rival, as the code does. The seeded part has passed with that rule, and so have two complete searches with a restore. The other results are from before that rule.
-Without the condition, [an id got two outcomes](../bugs/a-restore-kept-a-loser.md) in 32 of 30,000 runs. That remains [a limit](../limits.md#a-last-entry-whose-rival-has-left-no-trace) where the rival has left no trace.
+The model's restore keeps the archive's last entry unless that gives an id, since [the leader vouches for those](../vouching.md). The parts `restoring` and `ordering` have passed with today's rules. The other results are from before that rule, and before [the second look had an order](../bugs/second-look-read-the-boundary-first.md).
 
 Beyond the fault model, of 30,000 hostile runs with three mirrors, so many lost an entry or answered wrongly: 8,331 if both groups forget freely;
 2,487 if the archive and one mirror forget; 65 if a mirror is resumed with its memory while [a write is paused](pauses.md); and none if a write stays

@@ -2,6 +2,9 @@
 //! to every copy, so that the halt outlasts the finder.
 //!
 //! What is stored is the fact, and never the verdict. Each reader judges the fact anew, so a passing fault halts nothing for good.
+//!
+//! Another ledger's evidence is *strange*. It may have come from a wrong file, so it stays its finder's: the others heed it only
+//! while a copy has it, and the finder takes it back once the operator has taken that file away.
 
 use std::sync::Arc;
 
@@ -64,6 +67,10 @@ impl Evidence {
         Evidence { ledger: EARLIER_VERSION, mark: Mark { position: Position::default(), hash: [0; 32] }, last_ids }
     }
 
+    pub fn is_of_earlier_version(&self) -> bool {
+        self.ledger == EARLIER_VERSION
+    }
+
     /// Whether the chain is long enough to tell if it keeps this.
     pub fn is_reached_by(&self, chain: &Chain) -> bool {
         self.ledger != chain.state().ledger() || self.mark.position <= chain.position()
@@ -101,8 +108,9 @@ impl Evidence {
             }
             ledger if ledger != chain.state().ledger() => {
                 "a --mark-file has shown that an earlier ledger gave out ids that this one has not skipped. If that file was \
-                 another cluster's, stop the coordinators, take it away, and delete the objects in `chain/log/evidence` in the \
-                 archive and in each --data-dir"
+                 another cluster's, restart its coordinator without that flag, or else delete that file and `has-mark` in its \
+                 --data-dir first. If that coordinator's disk is gone, delete the objects in `chain/log/evidence` in the archive \
+                 and in each --data-dir"
                     .into()
             }
             _ if chain.label().era > self.mark.position.era => {
@@ -152,4 +160,13 @@ pub async fn spread(copies: &Copies, all: &[Evidence]) {
         Ok::<_, Error>(())
     };
     join_all(copies.stores().into_iter().map(|store| within(PATIENCE, write(store)))).await;
+}
+
+/// Deletes this evidence from each of the ledger's copies that answers, and says whether all did.
+pub async fn take_back(copies: &Copies, names: &[String]) -> bool {
+    let delete = |store: Arc<dyn Store>| async move {
+        label::get(&*store).await?.of(copies.ledger()?)?;
+        Ok::<_, Error>(store.delete_all(names.to_vec()).await?)
+    };
+    join_all(copies.stores().into_iter().map(|store| within(PATIENCE, delete(store)))).await.iter().all(Result::is_ok)
 }

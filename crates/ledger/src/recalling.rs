@@ -1,5 +1,6 @@
 //! The tasks by which a coordinator keeps what would show a loss: its `--mark-file`, and the evidence in the copies.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use crate::error::{Error, Result};
 use crate::evidence::{self, Evidence};
 use crate::heartbeat::Role;
 use crate::label;
-use crate::layout::{HAS_MARK, Position, SET_ASIDE};
+use crate::layout::{HAS_MARK, Position, SET_ASIDE, STRANGE_EVIDENCE};
 use crate::node::Node;
 use crate::object::{self, Stored, decode, encode};
 use crate::quorum::MirrorSet;
@@ -105,12 +106,53 @@ async fn write_marks(node: &Node, folder: &dyn Store) {
 
 /// Writes the evidence to the copies for as long as the log is found to lack some.
 pub async fn keep_spreading(node: &Node) {
-    loop {
-        node.log.has_lacked.until(|&has| has).await;
-        node.log.has_lacked.set(false);
-        evidence::spread(&node.copies, &node.log.open_evidence()).await;
-        sleep(node.options.periods.heartbeat).await;
+    let found = Vec::from_iter(node.log.open_evidence().iter().map(Evidence::name));
+    let spread = async {
+        let mut is_listed = false;
+        loop {
+            node.log.has_lacked.until(|&has| has).await;
+            node.log.has_lacked.set(false);
+            let all = node.log.open_evidence();
+            is_listed = is_listed || within(MARK_PATIENCE, list_strange(node, &all)).await == Ok(true);
+            evidence::spread(&node.copies, &all).await;
+            sleep(node.options.periods.heartbeat).await;
+        }
+    };
+    let take_back = async {
+        while !within(3 * PATIENCE, take_back_strange(node, &found)).await.is_ok_and(|is_done| is_done) {
+            sleep(node.options.periods.probe).await;
+        }
+    };
+    futures::join!(spread, take_back);
+}
+
+async fn listed_strange(node: &Node) -> Result<BTreeSet<String>> {
+    let listed = object::get(&*node.disk, STRANGE_EVIDENCE).await?.readable();
+    Ok(listed.and_then(|it| decode(&it.payload)).unwrap_or_default())
+}
+
+/// Lists the strange evidence that only the operator can make this coordinator lose, and says whether there was any.
+async fn list_strange(node: &Node, all: &[Evidence]) -> Result<bool> {
+    let (ledger, has_flag) = (node.copies.ledger()?, node.options.mark.is_some());
+    // An earlier version's --mark-file may go unnoticed with its mount.
+    let strange = all.iter().filter(|it| it.ledger != ledger && !(has_flag && it.is_of_earlier_version()));
+    let mut names = BTreeSet::from_iter(strange.map(Evidence::name));
+    if names.is_empty() {
+        return Ok(false);
     }
+    if has_flag {
+        node.disk.create(HAS_MARK, object::wrap(&[])).await?;
+    }
+    names.extend(listed_strange(node).await?);
+    node.disk.put(STRANGE_EVIDENCE, object::wrap(&encode(&names))).await?;
+    Ok(true)
+}
+
+/// Takes back what an earlier start has listed, and this one has not `found` again. True once no copy has that. The list stays,
+/// since an old disk may bring the evidence back.
+async fn take_back_strange(node: &Node, found: &[String]) -> Result<bool> {
+    let gone = Vec::from_iter(listed_strange(node).await?.into_iter().filter(|name| !found.contains(name)));
+    Ok(gone.is_empty() || evidence::take_back(&node.copies, &gone).await)
 }
 
 /// Notices what a command or another coordinator has left in this copy, while the coordinator has a role that `looks`.
@@ -134,8 +176,9 @@ async fn look(node: &Node, store: &dyn Store, set_aside: &mut Vec<String>) -> Re
         return Ok(());
     }
     label::get(store).await?.of(chain.label().ledger)?;
+    let (all, strange): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| it.ledger == chain.label().ledger);
     node.log.note(all.clone());
-    if !node.log.open_evidence().is_empty() {
+    if !node.log.open_evidence().is_empty() || strange.iter().any(|it| it.is_kept_by(&chain) == Some(false)) {
         node.wants_survey.set(true);
     } else if node.leader().0.is_some() && node.halt().is_none() {
         // Each start would walk the packs down to such an entry, to learn what the packs show anyway.

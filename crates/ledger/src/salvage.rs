@@ -19,6 +19,7 @@ use crate::label;
 use crate::layout::{self, BACKUP_END, Position, SET_ASIDE};
 use crate::node::Node;
 use crate::object::{self, Stored};
+use crate::sources::Sources;
 use crate::survey::is_backup;
 use crate::tenure::Tenure;
 use crate::waiting::{PATIENCE, within};
@@ -115,6 +116,7 @@ async fn search<F: Future<Output = Result<Reply>>>(
     for (mirror, store) in stores {
         pool.add(store, *mirror, |position| is_abandoned(chain, position), search).await?;
     }
+    vouch_for_mirrored(&mut pool, node.sources()).await;
     let abandoned = pool.abandoned(chain, node.sources(), chain.label().era, Check::Names).await?;
     let traces = abandoned.traces(chain).await?;
     for evidence in traces.evidence.values().filter(|evidence| evidence.is_kept_by(chain) == Some(false)) {
@@ -136,6 +138,18 @@ async fn search<F: Future<Output = Result<Reply>>>(
         }
     }
     Ok(())
+}
+
+/// A killed leader leaves its last proof unattested. That was confirmed if most of its own chain's mirrors hold it.
+pub async fn vouch_for_mirrored(pool: &mut Pool, sources: &Sources) {
+    let (confirmed, read) = (pool.confirmed(), Vec::from_iter(pool.entries.values().cloned()));
+    for entry in read.iter().filter(|entry| !confirmed.contains(&entry.mark)) {
+        let holders = pool.holders.get(&entry.mark).copied().unwrap_or_default();
+        if holders.len() > 0 && entry.edits().iter().any(|edit| edit.proof().is_some()) {
+            let traced = sources.trace(entry.mark, &[], &read).await;
+            pool.vouched.extend(traced.is_ok_and(|chain| chain.tip.needs.is_met_by(holders)).then_some(entry.mark));
+        }
+    }
 }
 
 async fn offer<F: Future<Output = Result<Reply>>>(

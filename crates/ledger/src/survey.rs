@@ -224,11 +224,19 @@ impl Survey {
     /// Learns as [`Survey::learn`] does, and sorts out the entries that follow. A hole is a loss only if enough copies answered.
     pub async fn findings(&self, log: &Log, heard: &[Mark]) -> Result<Findings> {
         self.refuse_backup()?;
-        log.note(self.shown().flat_map(|shown| shown.evidence.clone()));
+        let stored = self.shown().flat_map(|shown| shown.evidence.iter().map(|it| (shown.label.ledger, it)));
+        let (own, strange): (Vec<_>, Vec<_>) = stored.partition(|(ledger, evidence)| evidence.ledger == *ledger);
+        log.note(own.into_iter().map(|(_, evidence)| evidence.clone()));
         let mut learned = self.learn(log, heard).await;
         if learned.is_ok() && log.chain().is_some_and(|chain| chain.position().era >= self.restored()) {
             self.note_closed_eras(log).await;
             learned = log.check_evidence(&self.sources).await;
+            if let Some(chain) = log.chain().filter(|_| learned.is_ok() && !strange.is_empty()) {
+                // This log lasts only for the survey, so the evidence is forgotten once its finder has taken it back.
+                let passing = Log::new(self.sources.clone(), None);
+                passing.note(strange.into_iter().map(|(_, evidence)| evidence.clone()));
+                learned = passing.check_keeps_memory(&chain, &self.sources).await.map(drop);
+            }
         }
         let archive = self.archive.as_ref().map_err(Error::clone)?;
         let findings = match learned {

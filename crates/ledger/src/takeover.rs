@@ -7,9 +7,10 @@ use futures::future::join_all;
 use tutti_records::{Edit, LeaderRecord, UploadId};
 
 use crate::append::{Appender, unattested};
+use crate::calls::Head;
 use crate::chain::Chain;
 use crate::choice::Findings;
-use crate::copies::{ARCHIVE, Copies};
+use crate::copies::{ARCHIVE, Copies, mirror_name};
 use crate::copying::{Check, Copying, Filled};
 use crate::entry::{Entry, Mark};
 use crate::error::{Error, Result};
@@ -70,6 +71,9 @@ impl Takeover<'_> {
                 None => Err(must_hear_more(&survey, &findings)),
             };
         };
+        if head.state().epoch() == 0 && !survey.silent.is_empty() {
+            self.refuse_second_ledger().await?;
+        }
         if head.state().leader().is_some_and(yields) {
             return Ok(Bid::Yielded);
         }
@@ -87,6 +91,22 @@ impl Takeover<'_> {
         }
         self.append(&appender, &survey, &chain).await?;
         Ok(Bid::Won(chain, appender))
+    }
+
+    /// A plain `init` cannot see the mirrors of stopped coordinators, so a new ledger's first bid looks for them.
+    async fn refuse_second_ledger(&self) -> Result<()> {
+        let (ledger, mut anyones) = (self.copies.ledger()?, self.copies.clone());
+        anyones.mirrors.iter_mut().for_each(|link| link.ledger = Arc::default());
+        let is_stranger = |head: &Head| head.label.is_some_and(|label| label.ledger != ledger);
+        match anyones.roll_call().await.into_iter().find(|(_, head)| head.as_ref().is_ok_and(is_stranger)) {
+            Some((number, _)) => Err(Error::Unavailable(format!(
+                "this ledger is new, and {} holds another, whose ids it would give out again. To give that one up, move that \
+                 --data-dir aside. To keep it, stop the coordinators, delete `chain` in the archive and in each --data-dir of the \
+                 new ledger, and run `tutti ledger restore`",
+                mirror_name(number)
+            ))),
+            None => Ok(()),
+        }
     }
 
     /// Closes every era, keeps each entry that may have been confirmed, and begins a new era with a `Gap`.

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tokio::time::timeout;
-use tutti_records::{BatchId, Earlier, Outcome, Parts, Seed, State, Subject};
+use tutti_records::{BatchId, Digest, Earlier, Outcome, Parts, Seed, State, Subject};
 
 use crate::body;
 use crate::cache::{self, Cache};
@@ -69,27 +69,24 @@ impl View {
         Ok(earlier)
     }
 
-    /// The id that an idempotency key stood for until a restore lost that batch. It stays the same once the key has a new id.
-    pub async fn lost_id(&self, queue: &str, idempotency_key: &str) -> Result<Option<BatchId>> {
+    /// The ids that an idempotency key stood for until a restore lost their batches, each with its request's digest.
+    pub async fn lost_ids(&self, queue: &str, idempotency_key: &str) -> Result<Vec<(BatchId, Digest)>> {
+        let (subject, mut lost, mut before) = (Subject::of_key(queue, idempotency_key), Vec::new(), None);
         if self.state().restores().is_empty() {
-            return Ok(None);
+            return Ok(lost);
         }
-        let subject = Subject::of_key(queue, idempotency_key);
         let earlier = self.earlier(vec![subject.clone()]).await?;
-        let Some((latest, _)) = self.state().key(&earlier, queue, idempotency_key) else {
-            return Ok(earlier.key(queue, idempotency_key).map(|(id, _)| id));
-        };
+        let held = self.state().key(&earlier, queue, idempotency_key).map(|(id, _)| id);
         // Only a loss frees a key, so any other id that it has had was lost.
-        let mut before = None;
-        while let Some((mark, _)) = self.places(vec![subject.clone()], before).await?.pop_first() {
+        while !earlier.0.is_empty()
+            && let Some((mark, _)) = self.places(vec![subject.clone()], before).await?.pop_first()
+        {
             let edits = self.entry(mark).await?.edits();
             let uses = edits.iter().filter(|edit| edit.subjects().contains(&subject));
-            if let Some(lost) = uses.filter_map(|edit| Some(edit.key()?.1.0)).filter(|&id| id != latest).max() {
-                return Ok(Some(lost));
-            }
+            lost.extend(uses.filter_map(|edit| Some(edit.key()?.1)).filter(|&(id, _)| Some(id) != held));
             before = Some(mark.position);
         }
-        Ok(None)
+        Ok(lost)
     }
 
     async fn look_up(&self, subjects: Vec<Subject>) -> Result<Earlier> {

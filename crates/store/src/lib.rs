@@ -91,6 +91,10 @@ pub trait Store: Send + Sync {
     async fn commit(&self, folder: &str, staged: Vec<String>, last: Vec<(String, Bytes)>) -> Result<Committed, Fault> {
         commit_by_creates(self, folder, staged, last).await
     }
+    /// As [`Store::put`], but a store may leave out the sync. A power cut may then undo the write, or damage the object.
+    async fn jot(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
+        self.put(name, bytes).await
+    }
     /// Deletes each of these objects. A store may do that with one write.
     async fn delete_all(&self, names: Vec<String>) -> Result<(), Fault> {
         let deletes = stream::iter(names).map(|name| async move { self.delete(&name).await });

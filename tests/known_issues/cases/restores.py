@@ -167,3 +167,30 @@ def a_repeat_is_acknowledged_only_once_the_archive_has_the_body(control):
     answer = cluster.insist(*upload, key="first")
     lacking = [file for file in files if not file.is_file()]
     return answer.code == 202 and not lacking, f"the repeat gets {answer}, and the archive lacks {len(lacking)} files"
+
+
+@fixed
+def other_bytes_under_a_lost_batchs_key_are_told_no_lost_id(control):
+    """The control sends the lost batch itself, with rewind, and must be told its id."""
+    cluster = Cluster().start(NO_WORKERS, workers=0)
+    lost = cluster.generate()
+    need(cluster.insist("POST", "/v1/batches", lost, key="first").code == 202, "the batch is not saved")
+    cluster.nodes["c0"].stop()
+    cluster.operate("restore --yes --waiting lose --last-id 1")
+    cluster.nodes["c0"].start()
+    body, expected = (lost, {"batch_id": 2, "lost_batch_id": 1}) if control else (cluster.generate(), {"batch_id": 2})
+    answers = [cluster.insist("POST", "/v1/batches?rewind=true", body, key="first").body for _ in range(2)]
+    return answers == [expected] * 2, f"it gets {answers}"
+
+
+@fixed
+def a_restore_keeps_the_batch_that_was_acknowledged_as_the_only_mirror_was_lost(control):
+    """Nothing has attested its entry yet. The control loses the mirror only after a later change."""
+    cluster = Cluster().start(NO_WORKERS, workers=0)
+    for _ in range(1 + control):
+        need(cluster.insist("POST", "/v1/batches", cluster.generate()).code == 202, "the batch is not saved")
+    cluster.destroy("c0")
+    cluster.operate(f"{RESTORE} --last-id 2")
+    cluster.nodes["c0"].start()
+    batch = cluster.get("/v1/batches/1")
+    return not batch.get("lost"), f"batch 1 is {batch}"

@@ -28,6 +28,7 @@ pub(super) async fn cancel(call: Call, leader: Leading) -> Answer<Json<Acknowled
         }
         reply => reply?,
     };
+    call.node.ledger.until_vouched().await;
     match reply.cancellation()? {
         Cancellation::Recorded => Ok(confirmation),
         Cancellation::InDoubt => Err(in_doubt),

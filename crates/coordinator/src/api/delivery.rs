@@ -14,7 +14,7 @@ use super::call::{Answer, Call};
 use super::connection::HangUp;
 use super::forward::{self, EPOCH, Route, Unanswered};
 use super::pass_on::pass_on;
-use super::repeat::{self, Repeat};
+use super::repeat::{self, LostIds, Repeat};
 use crate::leader::{Leader, NotSaved};
 use crate::problem::Problem;
 use crate::upload::Upload;
@@ -112,8 +112,8 @@ impl Delivery<'_> {
             Err(error) => return self.answered(Problem::from(error)),
         }
         // It is read before the save, since an error afterwards would not be a true refusal.
-        let lost_id = match repeat::lost_id(&leader.term.view(), &upload.queue, &upload.terms).await {
-            Ok(lost_id) => lost_id,
+        let lost = match LostIds::of(&leader.term.view(), &upload.queue, &upload.terms).await {
+            Ok(lost) => lost,
             Err(error) => return self.answered(Problem::from(error)),
         };
         let sets = match leader.queue(&upload.queue) {
@@ -124,6 +124,7 @@ impl Delivery<'_> {
         let split = self.fate.try_here(leader.term.epoch(), taking_batches.clone());
         let (ending, objection) = match leader.submit(upload.clone(), sets, split).await {
             Ok(accepted) => {
+                let lost_id = upload.end().and_then(|end| lost.of_body(end.ok()?.digest));
                 return self.answered(repeat::answer(&self.call.node.ledger, &upload.queue, accepted, lost_id).await);
             }
             Err(NotSaved::Unsealed(problem)) => return self.answered(problem),

@@ -27,8 +27,11 @@ pub(super) struct Repeat<'a> {
     queue: &'a QueueName,
     terms: &'a Terms,
     saved: Saved,
-    lost_id: Option<BatchId>,
+    lost: LostIds,
 }
+
+/// The ids that an idempotency key had until a restore lost their batches, each with its request's digest.
+pub(super) struct LostIds(Vec<(BatchId, Digest)>);
 
 enum Saved {
     UnderId(GivenId),
@@ -48,8 +51,8 @@ impl<'a> Repeat<'a> {
             _ => terms.id.and_then(|id| view.state().given_id(&earlier, queue, id)).map(Saved::UnderId),
         };
         let Some(saved) = saved else { return Ok(None) };
-        let lost_id = lost_id(&view, queue, terms).await?;
-        Ok(Some(Repeat { view, queue, terms, saved, lost_id }))
+        let lost = LostIds::of(&view, queue, terms).await?;
+        Ok(Some(Repeat { view, queue, terms, saved, lost }))
     }
 
     /// Whether the leader may have to save something of the upload: a key that is new, or a body that is lost.
@@ -65,7 +68,7 @@ impl<'a> Repeat<'a> {
     pub async fn answer(&self, ledger: &Ledger, digest: Digest) -> Answer<Response> {
         let accepted = self.judge(digest);
         self.terms.check_intact()?;
-        answer(ledger, self.queue, accepted, self.lost_id).await
+        answer(ledger, self.queue, accepted, self.lost.of_body(digest)).await
     }
 
     /// As [`Repeat::answer`], once the leader has saved what the ledger lacks of the upload.
@@ -111,13 +114,20 @@ impl<'a> Repeat<'a> {
     }
 }
 
-/// The id that the upload's idempotency key had until a restore lost that batch.
-pub(super) async fn lost_id(view: &View, queue: &str, terms: &Terms) -> Result<Option<BatchId>, Error> {
-    let mut lost = None;
-    for name in Vec::from_iter(terms.key.iter().flat_map(IdempotencyKey::stored_names)) {
-        lost = lost.max(view.lost_id(queue, &name).await?);
+impl LostIds {
+    pub async fn of(view: &View, queue: &str, terms: &Terms) -> Result<LostIds, Error> {
+        let mut lost = Vec::new();
+        for name in Vec::from_iter(terms.key.iter().flat_map(IdempotencyKey::stored_names)) {
+            lost.extend(view.lost_ids(queue, &name).await?);
+        }
+        Ok(LostIds(lost))
     }
-    Ok(lost)
+
+    /// The latest that was the same batch. A lost batch may well be sent again with another value of rewind.
+    pub fn of_body(&self, body: Digest) -> Option<BatchId> {
+        let is_same = |request| [false, true].into_iter().any(|rewinds| request_digest(body, rewinds) == request);
+        self.0.iter().filter(|&&(_, request)| is_same(request)).map(|&(id, _)| id).max()
+    }
 }
 
 pub(super) async fn answer(
@@ -127,9 +137,11 @@ pub(super) async fn answer(
     lost_id: Option<BatchId>,
 ) -> Answer<Response> {
     match accepted {
-        Accepted::New(id) => Ok(acknowledge(queue, id, lost_id)),
-        Accepted::Repeat(id) => {
-            ledger.secure(queue, id).await?;
+        Accepted::New(id) | Accepted::Repeat(id) => {
+            if accepted == Accepted::Repeat(id) {
+                ledger.secure(queue, id).await?;
+            }
+            ledger.until_vouched().await;
             Ok(acknowledge(queue, id, lost_id))
         }
         Accepted::Conflict => {

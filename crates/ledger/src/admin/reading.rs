@@ -22,6 +22,7 @@ use crate::layout::{self, MIRROR_NUMBER, Position};
 use crate::object::{self, Stored, decode};
 use crate::quorum::MirrorSet;
 use crate::sources::Sources;
+use crate::vouching::{self, needs_voucher};
 
 const BEGIN_ANEW: &str = "give a backup with --from, or begin anew with `tutti ledger init --last-id`";
 
@@ -35,6 +36,8 @@ pub struct Gathered {
     pub ends: Vec<(String, Option<Position>)>,
     /// The entries that an archive or a backup has in their slots.
     archived: Vec<Mark>,
+    /// Those that a leader has [vouched](vouching) for.
+    vouched: Vec<Mark>,
     evidence: Vec<Evidence>,
     labels: Vec<(String, Label)>,
     stores: Vec<Arc<dyn Store>>,
@@ -103,6 +106,7 @@ impl Gathered {
                 None => label::owner_of_entries(&*store).await?.map(|ledger| Label { ledger, era: 0 }),
             };
             let (markers, evidence) = (layout::markers(&*store).await?, evidence::read(&*store).await?);
+            self.vouched.extend(vouching::read(&*store).await?);
             Ok::<_, Error>((label, markers, evidence, self.pool.add(&store, mirror, |_| true, search).await?))
         };
         let (label, markers, evidence, held) = read.await.map_err(|error| error.of(&name))?;
@@ -285,8 +289,9 @@ impl Reading {
             let is_lacking = |other: &Mark| other.position >= position && chain.has(*other) != Some(true);
             // A takeover would keep the archive's entry, unless a confirmed one shows that the archive has gone back. A batch
             // that nobody cancelled would get the same proof again.
-            let is_safe = self.all.archived.contains(&entry.mark) && !self.known_marks().any(is_lacking)
-                || is_proving && edits.iter().all(|edit| tells_nothing(edit) || edit.proof().is_some());
+            let is_safe =
+                self.all.archived.contains(&entry.mark) && !needs_voucher(entry) && !self.known_marks().any(is_lacking)
+                    || is_proving && edits.iter().all(|edit| tells_nothing(edit) || edit.proof().is_some());
             if self.marks_at(position).any(is_confirmed) {
                 Verdict::Drop
             } else if edits.iter().all(tells_nothing) || is_safe && !self.all.pool.entries.keys().any(is_rival) {
@@ -297,7 +302,8 @@ impl Reading {
                 Verdict::Drop
             }
         };
-        let unconfirmed = chain.entries.iter().rev().take_while(|entry| !is_confirmed(entry.mark));
+        let is_in_doubt = |entry: &&Arc<Entry>| !is_confirmed(entry.mark) && !self.all.vouched.contains(&entry.mark);
+        let unconfirmed = chain.entries.iter().rev().take_while(is_in_doubt);
         unconfirmed.map(verdict).max().unwrap_or(Verdict::Keep)
     }
 

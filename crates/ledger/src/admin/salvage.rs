@@ -12,7 +12,11 @@ use crate::copying::{Bounded, Check};
 use crate::error::{Error, Result};
 use crate::evidence;
 use crate::holdings::Search;
+use crate::layout::MIRROR_NUMBER;
 use crate::log::Log;
+use crate::object;
+use crate::salvage::vouch_for_mirrored;
+use crate::sources::Sources;
 
 const TWO_HISTORIES: &str = "there are two histories: --from comes from a restore that this ledger does not know. All its ids have \
                              been skipped, so the ledger goes on. To take its proofs or its log, restore with --last-id too";
@@ -34,6 +38,9 @@ pub async fn add_abandoned(copies: &Copies, from: Vec<Arc<dyn Store>>) -> Result
         let (backup, mut pool): (Arc<dyn Store>, _) = (Arc::new(Bounded(backup)), Pool::default());
         let search = Search { pack_entries: copies.pack_entries, beyond: None };
         pool.add(&backup, Some(0), |_| true, search).await.map_err(|fault| Error::from(fault).of("--from"))?;
+        if object::is_taken(&*backup, MIRROR_NUMBER).await.map_err(|fault| Error::from(fault).of("--from"))? {
+            vouch_for_mirrored(&mut pool, &Sources::new(vec![backup.clone()], copies.pack_entries)).await;
+        }
         let abandoned = pool.abandoned(&chain, &survey.sources, chain.label().era, Check::Contents).await?;
         count += abandoned.save(&chain, &copies).await.map_err(|fault| Error::from(fault).of(ARCHIVE))?;
         let off_chain = pool.abandoned(&chain, &survey.sources, u64::MAX, Check::Contents).await?;

@@ -72,6 +72,7 @@ async fn an_archive_with_a_left_over_end_takes_no_backup_and_loses_that_end_at_t
 async fn an_archive_with_a_left_over_end_keeps_its_last_batch_when_it_is_given_as_a_backup() {
     let (rig, term, backup) = restored().await;
     save(&term, "last").await.unwrap();
+    rig.ledger(0).until_vouched().await;
     rig.stop_all();
     leave_over(&rig, &backup);
     let from = Disk::holding(rig.archive.snapshot());

@@ -321,35 +321,59 @@ async fn proofs_beyond_too_low_a_last_id_return_after_the_next_restore() {
     assert!(outcome(&term.view(), 5).await == Some(Outcome::Proof(proof(5))), "known issue: a proof stays lost");
 }
 
-/// Starts a standby once with the mark of another ledger, which has more ids.
-async fn halted_by_a_wrong_mark() -> Rig {
+/// Coordinator 2 has the mark of another ledger, which has more ids. It has halted the others, and has stopped.
+async fn halted_by_a_wrong_mark() -> (Rig, Arc<Disk>) {
     let (_, mark, _) = gone_back_with_a_mark(1).await;
     let mut rig = Rig::stopped(3, 4);
     admin::init(&rig.copies(), LedgerId { made_ms: 2, random: 2 }, 3, None).await.unwrap();
     (0..2).for_each(|number| drop(rig.start(number)));
-    rig.options.mark = Some(mark);
+    rig.options.mark = Some(mark.clone());
     rig.options.mark_name = "mark".into();
     rig.start(2);
     assert_stays_halted(&rig, 0, 3).await;
-    assert!(rig.halt(0).await.contains("`chain/log/evidence`"));
-    rig.stop_all();
+    rig.stop(2);
     rig.options.mark = None;
-    rig
+    (rig, mark)
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_halt_for_another_ledgers_mark_says_how_to_disown_that() {
-    let rig = halted_by_a_wrong_mark().await;
+    let (rig, _) = halted_by_a_wrong_mark().await;
+    assert!(rig.halt(0).await.contains("`chain/log/evidence`"));
     rig.disks().for_each(|disk| disk.edit(|all| all.retain(|name, _| !name.starts_with("chain/log/evidence/"))));
-    rig.start_all();
     add_queue(&rig.lead(0).await, QUEUE).await;
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a wrong mark's halt stays")]
 async fn the_halt_for_another_ledgers_mark_ends_when_that_mark_is_taken_away() {
-    let rig = halted_by_a_wrong_mark().await;
+    let (rig, _) = halted_by_a_wrong_mark().await;
+    rig.start(2);
+    add_queue(&rig.lead(0).await, QUEUE).await;
+    assert!(rig.disks().all(|disk| disk.names("log/evidence").is_empty()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_halt_for_another_ledgers_mark_outlasts_restarts_and_the_loss_of_that_marks_mount() {
+    let (mut rig, mark) = halted_by_a_wrong_mark().await;
+    (0..2).for_each(|number| drop(rig.start(number)));
+    assert_stays_halted(&rig, 0, 3).await;
+    rig.options.mark = Some(mark.clone());
+    for is_mounted in [true, false] {
+        mark.edit(|objects| objects.retain(|_, _| is_mounted));
+        rig.start(2);
+        assert_stays_halted(&rig, 0, 3).await;
+    }
+    rig.hosts[2].disk.edit(|objects| drop(objects.remove("has-mark")));
+    add_queue(&rig.lead(0).await, QUEUE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_halt_for_an_earlier_versions_stray_files_ends_when_those_are_taken_away() {
+    let mut rig = Rig::new(1).await;
+    rig.options.earlier_ids = [(QUEUE.into(), 5)].into();
     rig.start_all();
-    sleep(Duration::from_secs(30)).await;
-    assert!(rig.ledger(0).health().halt.is_none(), "known issue: a wrong mark's halt stays");
+    assert_stays_halted(&rig, 0, 5).await;
+    rig.options.earlier_ids = LastIds::default();
+    rig.start_all();
+    add_queue(&rig.lead(0).await, QUEUE).await;
 }

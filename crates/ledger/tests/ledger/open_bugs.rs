@@ -2,13 +2,10 @@
 
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
+use crate::recoveries::late_disk_gives_back_its_last_proof;
 use crate::rig::*;
-
-fn nothing() -> Vec<Snapshot> {
-    vec![Snapshot::new(); 4]
-}
 
 /// The leader and then two repairs die between the archive and the mirrors, and the archive loses the first two entries.
 #[tokio::test(start_paused = true)]
@@ -55,33 +52,8 @@ async fn a_restore_keeps_a_waiting_batch_and_a_queue_from_beyond_a_hole() {
     assert_eq!(kept, [true; 2], "known issue: sound changes beyond a hole are given up");
 }
 
-/// The cluster is killed before anything attests its last proof. The proof before it shows when the disk has been searched.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "known issue: a last proof stays lost")]
-async fn a_disk_that_turns_up_after_a_restore_gives_back_its_last_proof() {
-    let (rig, term) = Rig::led(1).await;
-    let backup = rig.back_up().await;
-    prove(&term, 1..=2).await;
-    rig.stop_all();
-    let disk = rig.hosts[0].disk.snapshot();
-    rig.put_back(&nothing());
-    let _term = rig.restore(&[&backup], wishes(2, Some(Waiting::Prove))).await.unwrap();
-    rig.whole().await;
-    rig.put_back(&[rig.archive.snapshot(), disk]);
-    rig.start_all();
-    let term = rig.lead(0).await;
-    let is_found = async |id| outcome(&term.view(), id).await == Some(Outcome::Proof(proof(id)));
-    until("the first proof", async || is_found(1).await).await;
-    sleep(Duration::from_secs(60)).await;
-    assert!(is_found(2).await, "known issue: a last proof stays lost");
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: a second ledger is made")]
-async fn an_init_makes_no_ledger_beside_the_mirrors_of_stopped_coordinators() {
-    let (rig, term) = Rig::led(3).await;
-    prove(&term, 1..=1).await;
-    rig.put_back(&nothing()[..1]);
-    let made = admin::init(&rig.copies(), LedgerId { made_ms: 2, random: 2 }, 3, None).await;
-    assert_ne!(made, Ok(true), "known issue: a second ledger is made");
+async fn one_late_disk_of_three_gives_back_its_last_proof() {
+    assert!(late_disk_gives_back_its_last_proof(3, false).await, "known issue: a last proof stays lost");
 }

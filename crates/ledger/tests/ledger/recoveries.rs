@@ -2,6 +2,9 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use tokio::time::sleep;
 
 use crate::rig::*;
 
@@ -74,6 +77,7 @@ async fn a_last_batch_is_kept_from_the_archive_and_from_one_mirror_at_the_operat
     let (rig, term) = Rig::led(3).await;
     rig.whole().await;
     save(&term, "one").await.unwrap();
+    rig.ledger(0).until_vouched().await;
     let ((index, disk), archive) = (kill(&rig), rig.archive.snapshot());
     for (index, copy) in [(0, archive), (index, disk)] {
         let (mut copies, mut wishes) = (nothing(), proving(1));
@@ -339,6 +343,7 @@ async fn a_copy_that_is_given_as_a_backup_keeps_its_last_batch_as_it_would_in_it
     let (rig, term) = Rig::led(3).await;
     rig.whole().await;
     save(&term, "one").await.unwrap();
+    rig.ledger(0).until_vouched().await;
     let ((_, disk), archive) = (kill(&rig), rig.archive.snapshot());
     for (copy, is_mirror) in [(archive, false), (disk, true)] {
         let (from, mut wishes) = (Disk::holding(copy), proving(1));
@@ -379,6 +384,7 @@ async fn what_another_ledger_has_left_costs_a_restore_no_batch() {
         let (mut rig, term) = Rig::led(1).await;
         rig.whole().await;
         save(&term, "one").await.unwrap();
+        rig.ledger(0).until_vouched().await;
         rig.put_back(&[rig.archive.snapshot(), Snapshot::new()]);
         if let Some(ahead) = slots_ahead {
             let last = rig.archive.names("log/").pop().unwrap();
@@ -393,5 +399,34 @@ async fn what_another_ledger_has_left_costs_a_restore_no_batch() {
         }
         let term = rig.restore(&[], proving(6)).await.unwrap();
         assert_eq!(term.view().body(QUEUE, 1).await, Ok(("one".into(), SEED)), "{slots_ahead:?}");
+    }
+}
+
+/// The cluster is killed before anything attests its last proof. The proof before it shows when the disk has been searched.
+pub async fn late_disk_gives_back_its_last_proof(mirrors: u8, is_given_as_backup: bool) -> bool {
+    let (rig, term) = Rig::led(mirrors).await;
+    let backup = rig.back_up().await;
+    prove(&term, 1..=6).await;
+    let (index, disk) = kill(&rig);
+    rig.put_back(&nothing());
+    let _term = rig.restore(&[&backup], proving(6)).await.unwrap();
+    rig.whole().await;
+    rig.stop_all();
+    if is_given_as_backup {
+        admin::add_abandoned(&rig.stopped_copies().await, vec![Disk::holding(disk)]).await.unwrap();
+    } else {
+        rig.hosts[index - 1].disk.objects.replace(disk);
+    }
+    rig.start_all();
+    let term = rig.lead(0).await;
+    found(&term, 5).await;
+    sleep(Duration::from_secs(60)).await;
+    outcome(&term.view(), 6).await == Some(Outcome::Proof(proof(6)))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lone_disk_that_turns_up_after_a_restore_gives_back_its_last_proof() {
+    for is_given_as_backup in [false, true] {
+        assert!(late_disk_gives_back_its_last_proof(1, is_given_as_backup).await);
     }
 }

@@ -228,7 +228,11 @@ async fn a_key_names_its_lost_id_before_and_after_its_batch_is_sent_again() {
     let term = rig.restore(&[], wishes(2, Some(Waiting::Lose))).await.unwrap();
     let lost_ids = async |term: &Term| {
         let view = term.view();
-        let of = async |key| view.lost_id(QUEUE, key).await.unwrap();
+        let of = async |key| match view.lost_ids(QUEUE, key).await.unwrap()[..] {
+            [] => None,
+            [(id, request)] if request == digest(key.as_bytes()) => Some(id),
+            ref others => panic!("{others:?}"),
+        };
         [of("lost").await, of("batch 1").await, of("new").await]
     };
     assert_eq!(lost_ids(&term).await, [Some(2), None, None]);

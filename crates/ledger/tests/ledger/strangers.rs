@@ -225,3 +225,37 @@ async fn two_bids_of_one_process_never_share_a_term() {
     assert!(first.has_ended());
     assert_eq!(ledger.health().leader, Some(0));
 }
+
+/// The archive and two mirrors are lost. The third coordinator is stopped, so `init` finds nothing.
+async fn begun_anew(last_ids: Option<LastIds>) -> (Rig, Snapshot) {
+    let (rig, term) = Rig::led(3).await;
+    prove(&term, 1..=1).await;
+    rig.whole().await;
+    rig.put_back(&vec![Snapshot::new(); 3]);
+    assert_eq!(admin::init(&rig.copies(), LedgerId { made_ms: 2, random: 2 }, 3, last_ids).await, Ok(true));
+    let survivor = rig.hosts[2].disk.snapshot();
+    (rig, survivor)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_ledger_that_init_made_beside_stopped_coordinators_serves_nobody() {
+    let (rig, survivor) = begun_anew(None).await;
+    rig.start_all();
+    sleep(Duration::from_secs(30)).await;
+    for number in 0..2 {
+        assert!(rig.ledger(number).bid().await.err().unwrap().to_string().contains("mirror 2 holds another"));
+    }
+    assert_eq!(rig.hosts[2].disk.snapshot(), survivor);
+    rig.put_back(&vec![Snapshot::new(); 3]);
+    assert_proven(&rig.restore(&[], wishes(1, None)).await.unwrap(), 1).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_ledger_begins_beside_a_dead_mirror_and_beside_a_strange_one_whose_ids_it_skips() {
+    for skips in [false, true] {
+        let (rig, _) = begun_anew(skips.then(|| [(QUEUE.into(), 1)].into())).await;
+        rig.start_all();
+        rig.cut_off(2, !skips);
+        add_queue(&rig.lead(0).await, QUEUE).await;
+    }
+}

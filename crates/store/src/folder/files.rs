@@ -182,6 +182,12 @@ impl Root {
         })
     }
 
+    /// Writes in place, in a folder that is there already, and syncs nothing.
+    pub fn jot(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
+        let mut file = open_at(&self.0, name, OFlags::WRONLY | OFlags::CREATE | OFlags::NOFOLLOW | OFlags::NONBLOCK)?;
+        file.write_all(bytes).and_then(|()| file.set_len(bytes.len() as u64))
+    }
+
     /// The folder at `path`, and a new file in it, which keeps the folder from being removed.
     fn begin(&self, path: &str, partial: &str) -> io::Result<(File, File)> {
         let open = || {

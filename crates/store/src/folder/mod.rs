@@ -115,6 +115,10 @@ impl Store for Folder {
         self.run(name, move |objects, root, name| objects.write(root, name, &bytes, Naming::Replace)).await.map(drop)
     }
 
+    async fn jot(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
+        self.run(name, move |root, name| root.jot(name, &bytes)).await
+    }
+
     async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault> {
         let found = self.run(name, Objects::get).await?;
         if found.is_some() && name.starts_with(CHAIN) && self.syncs_ahead.swap(false, Ordering::Relaxed) {
