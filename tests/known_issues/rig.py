@@ -274,7 +274,8 @@ class Cluster:
                 self.nodes[leader].stop()
                 wait_for("a successor", lambda: self.insist("GET", "/v1/status", k=k).body["leader"] != leader)
                 self.nodes[leader].start()
-                self.insist("GET", "/v1/status", k=int(leader.removeprefix("c")))
+                # It may be unable to reach the new leader, and then never gives the status.
+                self.insist("GET", "/v1/status", k=int(leader.removeprefix("c")), seconds=PATIENCE / 5)
             return leader == f"c{k}"
 
         wait_for(f"c{k} to lead", leads)
