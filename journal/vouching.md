@@ -22,10 +22,10 @@ The first two were run, and the next three were judged by reading.
 
 ## The decision
 
-After each entry with an `Accept` or a `Cancel`, a task of the leader's overwrites that object. The answer waits for that write, or for the next entry, which attests this one within 100 ms. It waits a second at most, since the change is saved in any case.
+After each entry with an `Accept` or a `Cancel`, a task of the leader's overwrites that object. The answer waits for that write, or for the next entry, which attests this one. It waits a second at most, since the change is saved in any case.
 Only a restore reads the object, and only by the entry's hash. So a voucher that is old, damaged or another ledger's can never make a restore keep more.
 
-A folder does not sync the voucher. If the archive's machine loses power within 100 ms of an answer, and every mirror is lost, a restore can therefore show that batch as lost. A plain start keeps it, and is all that such a loss needs.
+A folder does not sync the voucher. If the archive's machine loses power between an answer and the next entry, and every mirror is lost, a restore can therefore show that batch as lost. A plain start keeps it, and is all that such a loss needs.
 
 A last proof needs no voucher. Its id has been attested, so any rival is the same proof or a cancel, and `--waiting` speaks for cancels.
 

@@ -7,8 +7,8 @@ The writer's late read of its slot then confirmed an entry that the repair had d
 
 **Cause.** The second look made its reads at once. An open boundary shows that a repair will see the entry only if the slot had the entry before.
 
-**Fix.** The second look reads the slots, and then the boundary.
+**Fix.** The second look reads the slots, and then the boundary. A writer is spared that order if most mirrors that took the entry then show the same life, and no later era.
 
-**Cost.** One more round trip to the archive in each append, and no more calls.
+**Cost.** One more round trip in each append, to the mirrors or else to the archive.
 
 **Test.** `an_era_that_closes_while_the_second_look_reads_its_slot_confirms_nothing`, and the model's mutant `SecondLookInAnyOrder`.

@@ -84,7 +84,8 @@ async fn an_era_that_closes_while_the_second_look_reads_its_slot_confirms_nothin
     rig.hosts[0].archive.spoil(move |kind, name| (kind == Kind::Read && is_next_slot(name)).then_some(Spoil::Hold));
     let close = async {
         sleep(Duration::from_millis(200)).await;
-        rig.archive.put("chain/eras/0000000000000001", "closed".into()).await.unwrap();
+        rig.archive.spoil(|kind, name| (kind == Kind::Write && name.contains("log/")).then(down));
+        admin::repair(&rig.copies()).await.unwrap_err();
         rig.hosts[0].archive.heal();
     };
     let (change, ()) = tokio::join!(term.submit(Request::Revoke("w".into())), close);

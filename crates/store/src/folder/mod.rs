@@ -116,7 +116,7 @@ impl Store for Folder {
     }
 
     async fn jot(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
-        self.run(name, move |root, name| root.jot(name, &bytes)).await
+        self.run(name, move |_, root, name| root.jot(name, &bytes)).await
     }
 
     async fn get(&self, name: &str) -> Result<Option<Bytes>, Fault> {
