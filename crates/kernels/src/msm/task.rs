@@ -14,7 +14,7 @@ use ark_ec::short_weierstrass::Projective;
 use super::buckets::{QUEUE_LEN_MAX, Workspace};
 use super::digits::{Digits, Offsets};
 use super::plan::KEPT_BUCKETS_MAX;
-use crate::interface::batch::LONG_BATCH_LEN;
+use crate::interface::batch::{BATCH_LEN, LONG_BATCH_LEN};
 use crate::interface::digits::BLOCK_LEN;
 use crate::interface::form::Adder;
 use crate::{Column, Group};
@@ -22,6 +22,9 @@ use crate::{Column, Group};
 /// The scalars whose digits are queued at a time. Windows that are filled side by side take turns this often.
 const TURN_LEN: usize = 256;
 const _: () = assert!(LONG_BATCH_LEN + TURN_LEN <= QUEUE_LEN_MAX);
+
+/// With fewer buckets, a long batch loses more to collisions than it saves in inversions.
+const BUCKETS_PER_ADDITION_MIN: usize = 16;
 
 /// The blocks that a thread claims at a time.
 const CLAIM_BLOCKS: usize = 2;
@@ -63,8 +66,9 @@ impl<'a, G: Group> Task<'a, G> {
     pub(super) fn work(&self, on_claim: &dyn Fn()) -> Vec<Projective<G>> {
         self.threads.fetch_add(1, Ordering::Relaxed);
         let (bits, count) = (self.band.len().ilog2() as usize, self.digits.windows().count);
-        let (windows, batch_len) = (self.windows(), self.adder.kernels.batch_len());
+        let windows = self.windows();
         let len = self.sets.len() << bits;
+        let batch_len = self.adder.kernels.batch_len().min(BATCH_LEN.max(len / BUCKETS_PER_ADDITION_MIN));
         // A bucket takes three scalars' memory at most, and a fourth leaves room for the spares.
         let borrow = || Column::<G::ScalarField>::stale(self.digits.column_len().max(4 * len));
         let mut column = (len > KEPT_BUCKETS_MAX).then(borrow);
