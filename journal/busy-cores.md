@@ -3,7 +3,7 @@
 *2027-01-10.*
 
 **Shifted copies do make a busy worker's MSMs 1.07 to 1.14 times as fast. But they were made more slowly than homes moved, so many slices had none.**
-They now come about twice as quickly. The adder is 1.06 times as fast on a Xeon.
+They now come 1.1 to 2.8 times as quickly. An MSM is 1.06 times as fast on a Xeon, and about 1.02 on Zen 4.
 
 ## The problem
 
@@ -35,3 +35,49 @@ A worker makes copies only while it has no task. In a calm fleet of 24 Zen 4 wor
 and a home that moves takes its copies with it. One worker's profile had 9% of its samples in making copies, and about a quarter of its MSMs still had none.
 
 The 192 and 200 ms also compared different machines: slices move to the faster ones.
+
+## What each change gains
+
+| Change | Measured | Before | After |
+|---|---|---|---|
+| **A job takes its points through all the copies,** and each thread first touches a copy of its own | Seconds for four keys of `random` on eight Xeon cores, in turns | 6.2, 3.7, 5.1 | 2.2, 2.1, 2.2 |
+| | Two keys on each of four Zen 4 guests: the medians of three turns | 2.3, 2.6, 2.7, 6.2 | 2.1, 2.3, 2.3, 3.7 |
+| **A rung for every two limbs** (`tall_ladder.rs`) | ns for eight additions, on the Xeon | 437, 435 | 424, 425 |
+| | On the four Zen 4 guests: **1% slower** | 772, 773, 599, 642 | 777, 790, 612, 644 |
+| Its constants are broadcast, and not read as vectors | Zen 4. The Xeon does not change | 777, 790, 612, 644 | 771, 778, 604, 631 |
+| A target is fetched again just before it is stored | Zen 4. The Xeon does not change | 833, 795, 557, 675 | 827, 793, 545, 664 |
+| Batches of 1,536, where the second-level cache has 2 MiB | An MSM's ms on the Xeon, in two programs. Zen 4 gains nothing | 220, 213 | 213, 207 |
+| A slice that is not at home caches its own `S` before the seal | Not timed. On the fleet, such a slice's low quotient took 0.65 MSMs, and 0.54 at home | | |
+
+On a shared guest one MSM varies by a third. So for the figures in ns, each of eight threads changed its variant every 24 batches within one MSM, and added up each variant's time. Two copies of one variant then agree within 1%.
+
+The real worker, now with 18 slices every 11 s, had its copies after three slots in place of five, and a batch then took 38.2 and 38.3 core-seconds in place of 39.9 and 40.9. A third pair of runs was spoilt by other programs. Its memory was the same.
+
+Old and new then proved a slice of `random` on one core at the same time, three times. These are the times as fast.
+
+| IFMA, BLS12-381, 2^17 and 2^14 rows | IFMA, BN254, 2^18, 2^16 and 2^14 | AVX2, BLS12-381 and BN254 | AVX-512F | Portable |
+|---|---|---|---|---|
+| 1.03 to 1.04; 1.02 to 1.03 | 1.02; 1.01; 0.99 to 1.01 | 1.00 to 1.02 | 0.99 to 1.00 | 1.00 |
+
+## What gained nothing
+
+| Tried, in ns for eight additions | Xeon | Zen 4 |
+|---|---|---|
+| A rung for every four limbs | 1% slower than one for each | 8% slower: there the count of IFMA decides |
+| The other factor's limbs read from memory at each use, to spill less | 1% slower | **15% slower.** We do not know why, since constants cost far less |
+| Each of the prime's limbs loaded once for its two uses | the same | within 1% |
+| Points fetched three groups ahead, in place of a batch ahead | the same | the same for the bases; 1 to 9% slower for the buckets too |
+| The next slot fetched into the first-level cache | the same | the same |
+| Batches of 768 or 2,048 | 3% slower; 3% faster | within 1% |
+
+## Counted, and not built
+
+The five MSMs after the seal are all dense. The scalars of `z` repeat only over padding, which was handled already. `N(1) = 0` is the one linear relation among the quotient's residues, and it is used.
+
+| Idea | Of the work after the seal | Why not |
+|---|---|---|
+| The whole gate on three cosets, before the seal | 2% | Nine more cached columns for a template, one of them for each chain id, and a second path where memory is short. The whole batch is no cheaper |
+| Keep a former home's key and copies | 1.5%, with homes as restless as they were | With three batches' history, 80% of the fleet's slices would have been known to their worker, and not 66%. Homes that keep still gain more, for no memory |
+| Copies for every key on a worker's disk | | A key has six holders, so a worker has about 105 |
+| Copies by the endomorphism, for half the doublings | none, but copies come sooner | The halves miss 15 windows of 17 bits by 0.4 bits |
+| Buckets kept in limbs, which need no packing | 3% on a Xeon | A third more memory for buckets, and a second type of point on every backend |

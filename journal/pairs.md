@@ -55,7 +55,7 @@ The patches apply to `31abc57e`. "Alone" and "eight" are MSMs of 2^18 points wit
 |---|---|---|---|---|
 | [The streamed adder](attempts/streamed-adder.patch) | IFMA | 1.01 (0.89 to 1.10) | 1.00 (0.93 to 1.06) | |
 | | AVX2 | 0.96 (0.87 to 1.03) | 1.02 (0.94 to 1.07) | |
-| [Two limbs to a rung](attempts/tall-rungs.patch), in place of one | IFMA | 1.01 (0.98 to 1.12) | 1.02 (0.96 to 1.05) | 1.01 (0.95 to 1.07) |
+| [Two limbs to a rung](attempts/tall-rungs.patch), in place of one. [It was built later](busy-cores.md) | IFMA | 1.01 (0.98 to 1.12) | 1.02 (0.96 to 1.05) | 1.01 (0.95 to 1.07) |
 | Four, by that patch's constant | IFMA | | | 1.02 (0.96 to 1.07) |
 | [Two limbs to a rung](attempts/short-rungs-in-doubles.patch), in place of four | AVX2 | 0.98 (0.90 to 0.98) | 0.96 (0.87 to 1.03) | 0.94 (0.87 to 1.01) |
 | [Differences multiplied without their carries](attempts/uncarried-differences.patch) | AVX2 | | | 0.99 (0.93 to 1.08) |
