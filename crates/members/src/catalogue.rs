@@ -113,7 +113,7 @@ pub const LABEL: &str = "chain/label";
 /// The members' own name, which no list shows. The call that wrote it is the catalogue's identity.
 pub const IDENTITY: &str = "identity";
 /// The log's small objects stay in the catalogue. They are few, since packs replace them.
-pub const INLINE_PREFIXES: [&str; 3] = [LABEL, "chain/eras/", "chain/log/"];
+pub const INLINE_PREFIXES: [&str; 4] = [LABEL, "chain/confirmed", "chain/eras/", "chain/log/"];
 
 /// Whether such names pile up over the years. They stand for blobs, and go onto the shelf.
 pub fn is_lasting(name: &str) -> bool {
