@@ -2,7 +2,7 @@
 
 *2027-01-10.*
 
-**In the simulator, four changes to the scheduler take the largest rollup's calm wait from 5.19 s to 4.81 s, and its wait on two zones from 7.5 s to 7.3 s. The aims were 3.8 s and 5.6 s, and the scheduler cannot reach them.**
+**In the simulator, four changes to the scheduler take the largest rollup's calm wait from 5.19 s to 4.81 s, and its wait on two zones from 7.5 s to 7.3 s. The aims were 3.8 s and 5.6 s, and are missed.**
 Most of that gain needs a queue of tiny batches beside the rollups, as [the measured run](twice-the-limit.md) had. Without one, the wait falls only from 4.78 s to 4.71 s.
 What is left is work, and 0.6 s of it is the smaller rollups'.
 
@@ -59,6 +59,18 @@ Each figure is the largest rollup's mean wait, as the mean and the worst of eigh
 | 3,556 slices on 512 workers of one core, sent whole | 11.41 | 11.41 |
 | 4,096 slices on 72 machines, sent whole and as they fill (`leaving`) | 3.43, 2.97 | 3.42, 2.95 |
 
+## On real processes
+
+| The largest rollup's calm batch of 313 slices, on 24 machines of Zen 4 with the trickle | `f2d7d8c3` | `98a68f89` |
+|---|---|---|
+| Open batches' core-seconds in its wait | 194 to 331 | 0 to 2 |
+| Slices that began on another worker than before | 67 to 101 | 6 to 30 |
+| Witnesses that were built again | 45 to 69 | 33 to 56 |
+| Its wait, s | 5.8 to 7.3 | 5.5 to 5.9 |
+
+Those are six batches of one run each. The hosts differed, and the later program had quicker kernels too, so the waits do not give the scheduler's gain.
+On one crowded machine, with three workers of four threads and 117 slices, 48 to 62 slices changed workers between batches before, and 3 to 7 do now. The waits there were noise.
+
 ## What stands in the way
 
 | Core-seconds of a calm wait of 4.71 s | | In seconds of 576 cores |
@@ -70,7 +82,7 @@ Each figure is the largest rollup's mean wait, as the mean and the worst of eigh
 
 - **The smaller rollups.** If they never pass the largest, they fill its gaps, and it waits 0.62 s less. But the medium ones then wait 5.15 s in place of 3.14 s. They now end only a second before the largest, so no order lets them end after it within a tenth of their wait.
 - **The tails.** A stolen slice needs its input, its key and its witness before any core can help, which takes about 0.1 s. So each long round ends at least that much after its median worker.
-- **The wires' round** is a chain: the last inputs, a witness of 90 ms on one core, and three MSMs. The late slices already have a worker each. Only a witness that uses several cores would shorten it.
+- **The wires' round** is a chain: the last inputs, a witness of 90 ms on one core, and three MSMs. The late slices are spread already, and the medium rollups share their cores. A witness that used several cores would shorten it.
 - **A lost zone.** The new leader gives out work about 0.55 s after the cut, of which 0.37 s is the ledger's wait before a takeover. The rest of that batch's wait is work: two zones' cores, a third of the slices without copies, and their witnesses again.
 
 ## What failed
@@ -81,7 +93,7 @@ These ran on the tuning seeds, at `--slowness 0.9`, where the wait was about 4.3
 |---|---|
 | A tiny batch does not make a large one crowded | 0.2 s less with the trickle, but nothing beside postponing, and the tiny batches waited twice as long |
 | [No passing while the large batch's round has under 0.2 s left](attempts/no-passing-at-a-rounds-end.patch) | At most 0.05 s less, and the medium rollups waited 0.4 to 0.9 s longer |
-| No passing in the first round only | The wires' round fell from 0.35 s to 0.21 s, and the later rounds grew by as much |
+| [No passing in a short first round](attempts/no-passing-in-a-short-first-round.patch), on the later seeds | The wires' round fell from 0.37 s to 0.22 s, and the later rounds grew by nearly as much. The small rollups' worst wait rose from 1.76 s to 2.31 s. It may gain more on real machines: there, late slices are stolen from behind the medium rollups, and then end the round |
 | [Homes follow the pace of eight batches, and move only for a third of a slice more](attempts/lasting-pace-for-homes.patch) | A fifth as many moves of homes, but the homes were less even: 0.05 s more |
 | Homes count only the work after the seal, or the other rollups' homes too | Nothing |
 | Levelling an open batch with a margin of 50% | The same as not levelling it, even with a machine at a fifth of its speed |
