@@ -63,12 +63,31 @@ Old and new then proved a slice of `random` on one core at the same time, three 
 
 | Tried, in ns for eight additions | Xeon | Zen 4 |
 |---|---|---|
-| A rung for every four limbs | 1% slower than one for each | 8% slower: there the count of IFMA decides |
+| A rung for every four limbs | 1% slower than one for each | 8% slower |
 | The other factor's limbs read from memory at each use, to spill less | 1% slower | **15% slower.** We do not know why, since constants cost far less |
 | Each of the prime's limbs loaded once for its two uses | the same | within 1% |
 | Points fetched three groups ahead, in place of a batch ahead | the same | the same for the bases; 1 to 9% slower for the buckets too |
 | The next slot fetched into the first-level cache | the same | the same |
 | Batches of 768 or 2,048 | 3% slower; 3% faster | within 1% |
+
+## Rejected: pairs with IFMA
+
+On Zen 4, the rungs of four limbs had 7% more IFMA and took 8% longer. So we held each coordinate [as a pair](pairs.md) with IFMA too: a product is then three products of halves, and a reduction is short.
+Eight additions take 1,044 IFMA in place of 1,284, and about as many more other operations. [The patch](attempts/pairs-with-ifma.patch) is whole, passes the kernels' and the prover's tests with IFMA, and applies to `0a2cc790`.
+
+| An MSM's mean CPU time in ms, with eight threads busy | Whole elements | Pairs |
+|---|---|---|
+| Four Zen 4 guests, with copies | 337, 352, 344, 337 | 332, 357, 358, 340 |
+| The same with none | 380, 399, 394, 386 | 372, 409, 390, 382 |
+| The Xeon, crowded, with copies and with none | 235, 253 | 244, 266 |
+
+**Wrong guess: that IFMA alone limits Zen 4.** A fifth fewer gained nothing. The backward pass grew from 1,575 instructions to 1,700, and its broadcast operands from 150 to 350. It was not timed on Zen 5.
+In this form the endomorphism costs only additions, so it would be the place to try [Eisenstein digits](msm.md#rejected-digits-in-the-eisenstein-integers) again.
+
+## What stands in the way
+
+A busy Zen 4 guest takes 550 to 850 ns for eight additions, as its neighbours come and go. Its IFMA alone need about 350, if the clock is 3.7 GHz. With every point in the cache it was 3 to 7% faster.
+No variant here moved that by more than 2%. What is left of a worker's gain is the copies' 1.1 times, on the slices that lack them.
 
 ## Counted, and not built
 
