@@ -26,6 +26,7 @@ mod leader;
 mod lineage;
 mod member;
 mod message;
+mod network;
 mod node;
 mod pages;
 mod peer;
