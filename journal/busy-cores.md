@@ -51,7 +51,7 @@ The 192 and 200 ms also compared different machines: slices move to the faster o
 
 On a shared guest one MSM varies by a third. So for the figures in ns, each of eight threads changed its variant every 24 batches within one MSM, and added up each variant's time. Two copies of one variant then agree within 1%.
 
-The real worker, now with 18 slices every 11 s, had its copies after three slots in place of five, and a batch then took 38.2 and 38.3 core-seconds in place of 39.9 and 40.9. A third pair of runs was spoilt by other programs. Its memory was the same.
+The real worker, now with 18 slices every 11 s, had its copies after three slots in place of five, and a batch then took 38.2 and 38.3 core-seconds in place of 39.9 and 40.9. Other programs on its cores spoilt two more runs. Its memory was the same.
 
 Old and new then proved a slice of `random` on one core at the same time, three times. These are the times as fast.
 
@@ -86,8 +86,8 @@ In this form the endomorphism costs only additions, so it would be the place to 
 
 ## What stands in the way
 
-A busy Zen 4 guest takes 550 to 850 ns for eight additions, as its neighbours come and go. Its IFMA alone need about 350, if the clock is 3.7 GHz. With every point in the cache it was 3 to 7% faster.
-No variant here moved that by more than 2%. What is left of a worker's gain is the copies' 1.1 times, on the slices that lack them.
+A busy Zen 4 guest takes 550 to 850 ns for eight additions, as its neighbours come and go. Its IFMA alone need about 350, if the clock is 3.7 GHz. With every point in the cache, one of the slower variants was 3 to 7% faster.
+No variant here gained over 3%. What is left of a worker's gain is the copies' 1.1 times, on the slices that lack them.
 
 ## Counted, and not built
 
