@@ -108,7 +108,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [An earlier ledger is imported, and is changed only to shut the earlier program out](one-log/import.md) | the import can then be killed and run again | one stop, and no way back after the first new id |
 | [The evidence of a loss is kept in every copy, and each reader judges it anew](evidence.md) | a halt that lived in one process ended with that process | a restore needs every mirror, or `--lost` |
 | [Packs are found by their numbers, and a copy notes how many it has](ledger-age.md) | a listing, a walk and the cache each grew with the ledger | a pack that vanishes from an old ledger is missed for days |
-| [An append looks at the archive again after the mirrors have answered](one-log/pauses.md) | a paused leader could confirm an entry that the copies had replaced | two more round trips for each save |
+| [An append looks at the archive again after the mirrors have answered](one-log/pauses.md) | a paused leader could confirm an entry that the copies had replaced | one more round trip for each save |
 | [A coordinator serves published outcomes from its mirror, and checks freshness for all else](one-log/coordinator.md) | an outcome never changes, so an outage of the archive need not hide it | any other read costs two round trips to the archive |
 | [A chained `POST` is saved only where it fits](overtaking-posts.md) | every guard that guessed from times made a valid batch fail | a batch that fits nowhere is refused, and gets no id |
 | [A node checks its whole circuit at every start, and keeps no cache of that](cold-start.md) | the check takes 0.12 s once it allocates nothing for each link | a restarted worker still does a batch's early work again |
@@ -131,7 +131,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [The client names each batch's id, and a rewind names the chain's end](named-ids.md) | order must depend on no timing, and only the ledger can check where a chain ends | a client must count its ids |
 | [One crate writes every file of a user's](files.md) | each command's own writer had the same bugs | about 50 ms more to read 40,000 payments exactly |
 | [Only "not found" means absent](absent-files.md) | one failed `stat` emptied a state | a command stops at a fault that it used to pass |
-| [The fixes of losses may cost time](cost-of-the-loss-fixes.md) | no check may come before the step that it vouches for | a tenth more for a save, and twice as much with a distant bucket |
+| [The fixes of losses may cost time](cost-of-the-loss-fixes.md) | no check may come before the step that it vouches for | a tenth more for a save, and a third more with a distant bucket |
 | [Each worker has its own certificate, and all credentials can change](credentials.md) | a leak must not mean stopping everything | long-lived certificates |
 | [Each coordinator certifies joining workers with an authority in its memory](joining.md) | a spot machine needs a certificate, and no machine should hold the cluster's authority | a second handshake, and each coordinator decides alone which names are in use |
 | [A batch ends with its packer's checksum](batch-checksum.md) | a trailer did not pass proxies, and `curl` sent no digest | a batch that is packed again has other bytes |

@@ -5,7 +5,7 @@ There is one mode, one layout for every copy, and a restore that never merges. N
 only one of the two groups forgets. The price is that most coordinators must run, that a faulty archive can fork the log until a repair,
 and that a restore no longer brings back settings or waiting batches from beyond a hole.
 
-[The rules](models/chosen/SPEC.md) are numbered as below. Beside this page are the decisions on [the records](records.md), [the stores](stores.md),
+[The rules](models/chosen/SPEC.md) are numbered as below. Beside this page are the decisions on [the records](records.md), [the stores](stores.md), [their syncs](syncs.md),
 [the members](members.md), [the import](import.md), [the simulation](simulation.md), [the coordinator](coordinator.md), [the cluster's simulator](simulator.md), [the harness](harness.md), [the checks](checks.md), [paused writes](pauses.md), [the cost](cost.md) and [the deployment](deployment.md). The
 files `tests-*.md` say where each test of the replaced ledger went.
 
@@ -54,7 +54,7 @@ Each folder of [models/](models/) has no dependencies, and its `results/` has th
 Two mutants shaped the rules. If mirrors are written beside the boundary's read, resumed mirrors take an entry from a freed slot. If `Found` takes
 an unattested entry, an id can get a loser's outcome.
 
-The model's restore keeps the archive's last entry unless that gives an id, since [the leader vouches for those](../vouching.md). The parts `restoring` and `ordering` have passed with today's rules. The other results are from before that rule, and before [the second look had an order](../bugs/second-look-read-the-boundary-first.md).
+The model's restore keeps the archive's last entry unless that gives an id, since [the leader vouches for those](../vouching.md). The parts `restoring`, `ordering` and `overlapping` have passed with today's rules. The other results are from before that rule, and before [the second look had an order](../bugs/second-look-read-the-boundary-first.md).
 
 Beyond the fault model, of 30,000 hostile runs with three mirrors, so many lost an entry or answered wrongly: 8,331 if both groups forget freely;
 2,487 if the archive and one mirror forget; 65 if a mirror is resumed with its memory while [a write is paused](pauses.md); and none if a write stays

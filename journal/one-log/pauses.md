@@ -1,6 +1,6 @@
 # An answer rests on checks that follow its last step
 
-**An append looks at the archive again after the mirrors, and a mirror takes no entry that was sent before it last forgot anything. A body is listed after its entry is confirmed.**
+**An append looks at the archive again after the mirrors, and a mirror takes no entry that was sent before it last forgot anything. A body is listed once most mirrors have its entry.**
 No clock is involved. A write may now stay paused while one group forgets and is refilled, and the other group may then forget.
 
 ## The problem
@@ -31,7 +31,7 @@ With a write that may stay paused across a refill, the first two rules were not 
 | The shortest branch (`RepairTakesLongestBranch`) | A late `Term` lands beyond a confirmed entry, on a forgotten rival of it, and a repair follows that `Term` |
 | Waiting for a silent mirror (`RepairGuessesAgainstArchive`) | A paused entry on one mirror, with a silent mirror, overrules a confirmed entry in the archive |
 | Reading the marker again (`RepairTrustsItsMarker`) | A paused repair goes on, though the archive has forgotten that the era is closed |
-| Listing after the entry (`NoCheckAfterAccept`) | An acknowledged body is lost |
+| Listing after the entry (`NoCheckAfterAccept`, `ListsBeforeItsEntry`) | An acknowledged body is lost |
 
 The wait for a silent mirror costs availability. It takes a fork, a last entry that nothing attests, and a mirror that is down, and it ends when that mirror answers. The same bytes arise whichever entry was confirmed, so no repair can choose.
 
@@ -41,15 +41,26 @@ Calls beyond those that were made before, counted from the code. Calls in one ce
 
 | | The archive | Each mirror | More round trips in the wait |
 |---|---|---|---|
-| Each entry | 4 reads: the slot, the label, a marker and an index | None | 1 |
+| Each entry | 4 reads: the slot, the label, a marker and an index | 1 call for its life and era | 1 |
 | Each object of a body | 1 read of the label, beside the write | None | 0 |
-| Each saved body | 1 listing, and 1 read | 1 listing | 1 |
-| A body of over 1 MiB, at its seal | 1 listing, and 1 read | 1 listing | 1 |
+| Each saved body | 1 listing, and 1 read | 1 listing | 0, beside the second look |
+| A body of over 1 MiB, at its seal | 1 listing | None | 0, beside the last writes |
 | A takeover | Its entry's 4 reads, and 2 for each unattested ancestor | 1 call for its life, beside the survey | 1 |
 | A mirror's restart | 4 reads, once | 1 more append call | 0, if most others answer |
 | A read, fresh or not | None | None | 0 |
 
-So a small save makes 8 more reads or listings of the archive, and 1 of each mirror, and waits for two more round trips. Its outcome's entry, and a `Note`, make 4 more each. Nothing more is written or synced.
+So a save waits for one more round trip to the archive, which makes four: the body, the slot, and two looks. Nothing more is written or synced.
+
+### Winning round trips back
+
+The first form of these rules took five round trips, or six for a large body, and [ordering the second look's reads](../bugs/second-look-read-the-boundary-first.md) would have added one. Three changes leave four, and the model's part `overlapping` passes with the first two.
+
+- **The body is listed beside the second look.** Most mirrors have the entry by then, so any refill knows of the body. The listing counts only for the writer that confirms the entry: the model lost a body when it counted for a later bidder.
+- **The mirrors end the second look.** It reads the slot and the boundary at once, and then asks the mirrors that took the entry. If most have the same life and no later era, no repair has chosen yet, and a later one will see the entry. If they have not said so in 10 ms, the writer also reads the archive in order.
+  The model found the flaw of an unordered look in only one seed of 200,000, so this rule rests more on that argument than on the search.
+- **A `Note` waits longer after a slow append,** so that the next save seldom queues behind one.
+
+The first look cannot overlap the write or the mirrors: the model loses an entry with either (`CheckBeforePut`, `CheckBesideMirrors`).
 
 ## What is left
 

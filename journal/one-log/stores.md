@@ -8,7 +8,7 @@ Every copy of the log is a `Store` of five calls. This page records how the fold
 A root that is unmounted for the read and back for the check then hides an object. So each call opens the root once, and works from that handle.
 `an_object_never_looks_absent_while_its_root_comes_and_goes` renames the root 10,000 times under a reader.
 
-**A create costs two syncs:** the partial file's data, and the folder. The folders above are synced only the first time that a process writes below them.
+**A create costs two syncs,** [except on a mirror](syncs.md): the partial file's data, and the folder. The folders above are synced only the first time that a process writes below them.
 Syncing them only when this call made them is wrong: a second writer can find a new folder before its maker has synced it. A create that loses syncs the folder too, since the winner may have died before its own sync.
 
 | Option for the naming | Why not |
