@@ -27,6 +27,8 @@ const ATTEMPTS_MAX: usize = 64;
 const READ_AGAIN_AFTER: [Duration; 3] = [Duration::ZERO, Duration::from_millis(2), Duration::from_millis(20)];
 /// Each upload has a folder, so the folders that are remembered need a bound. Forgetting one costs a sync.
 const SYNCED_FOLDERS_MAX: usize = 1024;
+/// So many other bodies' folders may share the sync of one's name.
+const SIBLINGS_MAX: usize = 32;
 
 /// The size of a disk.
 #[derive(Clone, Copy, Debug)]
@@ -205,20 +207,29 @@ impl Root {
 
     /// Makes the names of `folder` and of those above it durable. Whoever made them may not have done so yet.
     fn sync_above(&self, path: &str, folder: &File, synced: &SyncedFolders) -> io::Result<()> {
-        let identity = folder.metadata().map(|found| (found.ino(), found.created().ok()))?;
+        let identity = identity_of(folder)?;
         if path == "." || synced.0.lock().get(path) == Some(&identity) {
             return Ok(());
         }
         let above = path.rsplit_once('/').map_or(".", |(above, _)| above);
         // If it is missing, the object has been deleted since.
         let Some(parent) = unless_missing(open_at(&self.0, above, OFlags::DIRECTORY))? else { return Ok(()) };
+        // One sync serves all the bodies that are being written.
+        let mut siblings = if path.starts_with(crate::BODIES) { self.children(above)? } else { Vec::new() };
+        siblings.iter_mut().for_each(|name| *name = format!("{above}/{name}"));
+        siblings.retain(|sibling| !synced.0.lock().contains_key(sibling));
+        let identify = |sibling: String| {
+            let identity = open_at(&self.0, &sibling, OFlags::DIRECTORY).and_then(|it| identity_of(&it));
+            Some((sibling, identity.ok()?))
+        };
+        let siblings = Vec::from_iter(siblings.into_iter().rev().take(SIBLINGS_MAX).filter_map(identify));
         sync_all(&parent)?;
         self.sync_above(above, &parent, synced)?;
         let mut synced = synced.0.lock();
         if synced.len() >= SYNCED_FOLDERS_MAX {
             synced.clear();
         }
-        synced.insert(path.into(), identity);
+        synced.extend(siblings.into_iter().chain([(path.into(), identity)]));
         Ok(())
     }
 
@@ -324,6 +335,10 @@ pub fn make_root(root: &Path) -> io::Result<()> {
     }
     DirBuilder::new().recursive(true).mode(0o700).create(root)?;
     missing.into_iter().filter_map(Path::parent).try_for_each(|above| File::open(above)?.sync_all())
+}
+
+fn identity_of(folder: &File) -> io::Result<(u64, Option<SystemTime>)> {
+    folder.metadata().map(|found| (found.ino(), found.created().ok()))
 }
 
 pub fn sync_bytes(file: &File) -> io::Result<()> {

@@ -354,3 +354,15 @@ async fn a_first_write_syncs_as_few_files_beside_many_packs_as_beside_few() {
     (0..300).for_each(|pack| fs::write(packs.join(pack.to_string()), "").unwrap());
     assert!(rig.syncs_of(rig.create(&slot(0))).await < 10);
 }
+
+#[tokio::test]
+async fn bodies_that_are_written_at_once_share_the_sync_of_their_folders_names() {
+    let (rig, bodies) = (Rig::new(false), [parts(0, 2), parts(1, 2)]);
+    rig.disk.lock().moments = Some(Vec::new());
+    rig.stage(&bodies[0]).await;
+    rig.stage(&bodies[1]).await;
+    rig.commit(&bodies[0]).await;
+    assert_eq!(rig.syncs_of(rig.commit(&bodies[1])).await, 3);
+    let moment = rig.disk.lock().moments.take().unwrap().pop().unwrap();
+    rig.check(&moment, None).await;
+}
