@@ -60,6 +60,15 @@ The first form of these rules took five round trips, or six for a large body, an
   The model found the flaw of an unordered look in only one seed of 200,000, so this rule rests more on that argument than on the search.
 - **A `Note` waits longer after a slow append,** so that the next save seldom queues behind one.
 
+With 50 ms for each call to a mock bucket, these were a tiny save's medians, in three runs on a crowded machine:
+
+| Saves | `f2d7d8c3` | Now |
+|---|---|---|
+| 1.6 s apart | 0.164, 0.170, 0.200 s | 0.216, 0.222, 0.279 s |
+| Back to back, behind the last one's outcome | 0.214, 0.230, 0.277 s | 0.357, 0.340, 0.397 s |
+
+So the second look remains, once for each entry that a save waits for. The scheduler hears of an entry as soon as it is confirmed, whatever the listing does.
+
 The first look cannot overlap the write or the mirrors: the model loses an entry with either (`CheckBeforePut`, `CheckBesideMirrors`).
 
 ## What is left
