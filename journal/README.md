@@ -131,7 +131,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [The client names each batch's id, and a rewind names the chain's end](named-ids.md) | order must depend on no timing, and only the ledger can check where a chain ends | a client must count its ids |
 | [One crate writes every file of a user's](files.md) | each command's own writer had the same bugs | about 50 ms more to read 40,000 payments exactly |
 | [Only "not found" means absent](absent-files.md) | one failed `stat` emptied a state | a command stops at a fault that it used to pass |
-| [The fixes of losses may cost time](cost-of-the-loss-fixes.md) | no check may come before the step that it vouches for | a tenth more for a save, and up to two thirds more with a distant bucket |
+| [The fixes of losses may cost time](cost-of-the-loss-fixes.md) | no check may come before the step that it vouches for | a tenth more for a save, and five round trips in place of three with a distant bucket |
 | [Each worker has its own certificate, and all credentials can change](credentials.md) | a leak must not mean stopping everything | long-lived certificates |
 | [Each coordinator certifies joining workers with an authority in its memory](joining.md) | a spot machine needs a certificate, and no machine should hold the cluster's authority | a second handshake, and each coordinator decides alone which names are in use |
 | [A batch ends with its packer's checksum](batch-checksum.md) | a trailer did not pass proxies, and `curl` sent no digest | a batch that is packed again has other bytes |

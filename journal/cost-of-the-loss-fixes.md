@@ -16,7 +16,7 @@
 | A read of an outcome | 0.6 to 0.7 | 0.6 to 0.7 |
 
 **A distant archive pays far more, since a save makes more calls in turn.** An independent test gave a mock bucket 50 ms for each call, on a crowded machine. A save then took 0.69 s, against 0.36,
-and the first save after a leader's death 0.84 s, against 0.43. Large batches were not timed. [About half of that has been won back.](one-log/pauses.md#winning-round-trips-back)
+and the first save after a leader's death 0.84 s, against 0.43. Large batches were not timed. [A part of that has been won back.](one-log/pauses.md#winning-round-trips-back)
 
 ## Source
 

@@ -67,7 +67,7 @@ With 50 ms for each call to a mock bucket, these were a tiny save's medians, in 
 | 1.6 s apart | 0.164, 0.170, 0.200 s | 0.216, 0.222, 0.279 s |
 | Back to back, behind the last one's outcome | 0.214, 0.230, 0.277 s | 0.357, 0.340, 0.397 s |
 
-So the second look remains, once for each entry that a save waits for. The scheduler hears of an entry as soon as it is confirmed, whatever the listing does.
+So the second look remains, once for each entry that a save waits for. These runs came before [the voucher](../vouching.md), for which the client's answer waits one more round trip. The scheduler hears of an entry as soon as it is confirmed, whatever the listing does.
 
 The first look cannot overlap the write or the mirrors: the model loses an entry with either (`CheckBeforePut`, `CheckBesideMirrors`).
 
