@@ -237,5 +237,5 @@ pub fn a_block_is_proven_again_when_a_change_of_keys_within_the_notice_is_called
         is_first_abandoned && rollup.receipt(1).try_exists().unwrap()
     });
     prove(2);
-    (1..=2).for_each(|block| _ = chain.settle(&folder, block).unwrap());
+    (1..=2).for_each(|block| chain.settle(&folder, block).unwrap());
 }
