@@ -10,6 +10,7 @@ use tutti_store::{Fault, Page, Store};
 
 use crate::chain::Chain;
 use crate::layout::{self, PACKS, Part, Position};
+use crate::waiting::thrice;
 
 /// So many names are listed, and the packs that follow them are then asked for by their numbers.
 const PAGE_NAMES: usize = 4000;
@@ -88,7 +89,8 @@ impl Held {
         let (mut eras, mut after) = (BTreeSet::new(), String::new());
         loop {
             let page = Page { after: &after, names_max: PAGE_NAMES, ..Page::all(PACKS) };
-            let names = self.store.list_page(page, Duration::MAX).await?;
+            // A cold disk may take minutes over a folder with millions of names, and each try warms it.
+            let names = thrice(|| self.store.list_page(page, Duration::MAX)).await?;
             let parts = names.iter().filter_map(|name| Position::of_part(name));
             let parts = Vec::from_iter(parts.filter(|(first, _)| first.slot.is_multiple_of(self.pack_entries)));
             eras.extend(parts.iter().map(|(first, _)| first.era));
@@ -97,7 +99,7 @@ impl Held {
             after = match parts.last() {
                 Some(&(first, _)) => self.follow(first, first).await?.part(Part::State).max(last.clone()),
                 // This folder is full of names that are no pack's.
-                None => format!("{}~", last.trim_end_matches(|it| it != '/')).max(last.clone()),
+                None => format!("{}z", last.trim_end_matches(|it| it != '/')).max(last.clone()),
             };
         }
     }

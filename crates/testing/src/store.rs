@@ -74,7 +74,7 @@ async fn pages_and_look_ups_agree_with_the_listing(store: &dyn Store) {
     assert_eq!(page("", None, 40).await, taken[..40]);
     assert_eq!(page("chain/label", None, 1).await, taken[..1]);
     assert_eq!(page(&taken[3], Some(&taken[55]), 99).await, taken[4..=55]);
-    assert_eq!(page("chain/packs/0/~", None, 99).await, taken[50..]);
+    assert_eq!(page("chain/packs/0/z", None, 99).await, taken[50..]);
     assert_eq!(page(&taken[59], None, 99).await, [""; 0]);
     for some in [0..0, 0..1, 1..2, 2..90, 95..120] {
         let has = store.has_each(&all[some.clone()], Duration::MAX).await.unwrap();
