@@ -48,6 +48,45 @@ Reading the index at that place from a copy that has the newest pack was rejecte
 | Leaves that split, filled 32 MiB at a time | Rejected. Random keys touch every leaf, so a build stays quadratic up to 10 GB |
 | **Leaves that split, and one sort through a scratch file** | Chosen (`rows.rs`, `additions.rs`) |
 
+## Measured
+
+Three coordinators and a folder in memory, on crowded cores. The programs before and after this change took turns, three times. Each cell has the best and the worst run, in seconds.
+
+| Batches; packs | | 50,000; 390 | 500,000; 3,900 | 5,000,000; 39,000 |
+|---|---|---|---|---|
+| A restarted `backup --follow`, until it is whole | before | 0.7 to 0.8 | 5.9 to 6.8 | 47 to 64 |
+| | after | 0.15 to 0.24 | 0.15 to 0.43 | 0.5 to 0.9 |
+| `status --quick` | before | 0.11 to 0.13 | 0.14 to 0.21 | 0.4 to 0.7 |
+| | after | 0.13 to 0.15 | 0.13 to 0.18 | 0.17 to 0.22 |
+| A takeover, until a save | before | 0.06 to 0.09 | 0.06 to 0.09 | 0.11 to 0.16 |
+| | after | 0.07 to 0.13 | 0.07 to 0.13 | 0.06 to 0.16 |
+| A start of all, until a save | before | 0.55 to 0.57 | 0.40 to 0.55 | 0.8 to 2.4 |
+| | after | 0.40 to 0.47 | 0.43 to 0.49 | 1.2 to 1.4 |
+| A start with no cache, in CPU time | before | | | 12.6 to 14.6 |
+| | after | | | 6.9 to 7.4 |
+
+What still grew in a start and in the backup was the folder's own sync of recent files. Once that was bounded too, one run at five million batches started in 0.41 s with 47 MiB, and its backup was whole in 0.25 s.
+The cache's file there has 544 MiB, and had 1,088.
+
+A bucket 30 ms away gave these, once each: a start on a disk of two months saved within 11 s, against none in 120 s, and a mirror of large outcomes was refilled through 30 Mbit/s within 49 s, against never.
+
+The wide test counts at the stores, so its figures hold for every kind of archive. These are the calls to all copies, with what follows in the next seconds.
+
+| Packs of four entries | A save | A takeover | A start | A quick status | A restart of a backup | Eleven idle minutes |
+|---|---|---|---|---|---|---|
+| 10 | 43 | 356 | 744 | 32 | 125 | 8,897 |
+| 1,000 | 43 | 363 | 772 | 44 | 158 | 8,621 |
+| 10,000 | 43 | 363 | 772 | 44 | 148 | 8,621 |
+
+**No real ledger of ten years was made.** Ten million foreign names were put among the packs of a young one, which shows only that nothing lists them. The bucket took 20 ms for a call, and 150 ms for a page.
+
+| Seconds, in one run | A start of all | A takeover | `status --quick` | `status` | `mend` | `backup --follow` |
+|---|---|---|---|---|---|---|
+| A folder | 0.4 | 0.1 | 0.2 | 0.4 | 0.6 | 0.2 |
+| A bucket | 1.0 | 0.6 | 0.4 | 1.5 | 1.9 | 0.4 |
+
+A restore of four such folders from a fifth took 223 s, in which it went through the directory again and again. In the bucket it listed every name at first, since the client had escaped the `~` that was to skip the foreign ones.
+
 ## One folder with ten million names
 
 On ext4 with blocks of 4 KiB, in memory, a new name took 11 µs in the first million, and 18 µs from the second to the twelfth. **The directory was full at 12,452,266 names,** with `ENOSPC`, which is twelve years of sixteen queues.
@@ -57,6 +96,6 @@ It then had 579 MB. The feature `large_dir` adds a level to its index, and the m
 
 - **A first save when every coordinator's disk is empty or old.** A key that seemed absent would get a second id, and only the indexes show which keys are taken. With one sound disk, the others fill beside the service.
   The cure is to keep the cache's rows in the archive, which is a new kind of stored object.
-- **Whatever promises to read everything:** the full status, `mend`, a restore, a fork, and a backup without `--follow`. They take bounded memory, and read several packs at once. A restore also reads a folder's directory once for each era.
+- **Whatever promises to read everything:** the full status, `mend`, a restore, a fork, and a backup without `--follow`. They take bounded memory, and read several packs at once. Each of a restore's three readings also goes through a folder's directory at least twice.
 - **The time to notice.** The names of all packs are looked at in 9 days at ten years. The scrub still reads one object in 5 s, and so takes 19 months. Only the full status is quicker.
 - **One pass over the names after an upgrade, a restore or a gap,** beside the service. The quick status makes its own until that has ended.
