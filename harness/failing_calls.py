@@ -48,6 +48,8 @@ SECCOMP = 277 if IS_ARM else 317
 RECEIVE, SEND, AT_FDCWD = 0xC0502100, 0xC0182101, -100
 # Parts of names that differ from run to run.
 RANDOM = re.compile(r"(?<=\.tmp)\w{6}|(?<![0-9a-f])(?:[0-9a-f]{32}|0*1\d{12})(?![0-9a-f])")
+# A mirror has over a hundred spare files, of two kinds. The calls on all of one kind count as calls on one file.
+SPARE = re.compile(r"(?<=spare-files/#/)\d+|(?<=spare-files/#/chain\+log\+)[\d+]+")
 LIBC = ctypes.CDLL(None, use_errno=True)
 
 
@@ -98,6 +100,7 @@ class Traced:
             base = os.readlink(f"/proc/{pid}/{'cwd' if descriptor == AT_FDCWD else f'fd/{descriptor}'}")
             rest = "" if form == FD else text_at(pid, first if form == PATH else second)
             name = RANDOM.sub("#", str(Path(os.path.normpath(os.path.join(base, rest))).relative_to(self.root)))
+            name = SPARE.sub("#", name)
         except (OSError, ValueError):
             return False
         earlier, fault = self.calls[kind, name], self.fault
