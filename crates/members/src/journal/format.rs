@@ -14,6 +14,7 @@
 //! snapshot is *unreadable*, which is not the same as empty.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -66,6 +67,8 @@ impl Place {
 pub struct Contents {
     pub number: u64,
     pub length: u64,
+    /// From the last `Synced` to the last vote or entry. A bad body in this part would cost the log that record.
+    pub unmarked: Range<u64>,
     /// Only the vote, if the snapshot is unreadable.
     pub log: Log,
     pub has_snapshot: bool,
@@ -74,7 +77,8 @@ pub struct Contents {
 
 impl Contents {
     pub fn nothing() -> Self {
-        Self { number: 0, length: 0, log: Log::after(Default::default()), has_snapshot: false, places: [].into() }
+        let log = Log::after(Default::default());
+        Self { number: 0, length: 0, unmarked: 0..0, log, has_snapshot: false, places: [].into() }
     }
 }
 
@@ -123,16 +127,19 @@ impl<'a> Reader<'a> {
         let (Some(Record::Snapshot(number)), mut length) = self.record(HEAD_BYTES as u64).await? else {
             return Some(Contents::nothing());
         };
-        let (mut records, mut synced) = (Vec::new(), 0);
+        let (mut records, mut synced, mut unmarked) = (Vec::new(), 0, 0..0);
         while let (Some(record), end) = self.record(length).await? {
             length = end;
             match record {
-                Record::Synced => synced = records.len(),
+                Record::Synced => (synced, unmarked) = (records.len(), end..end),
                 Record::Body(blob) => {
                     records.push(Record::Held(Place { blob, journal: number, offset: end }));
                     length += blob.length;
                 }
-                record => records.push(record),
+                record => {
+                    records.push(record);
+                    unmarked.end = end;
+                }
             }
         }
         let snapshot = unframe(&mut &self.whole(snapshot_file(number)).await?[..]);
@@ -151,7 +158,7 @@ impl<'a> Reader<'a> {
                 _ => {}
             }
         }
-        Some(Contents { number, length, log: log.tidied(), has_snapshot, places })
+        Some(Contents { number, length, unmarked, log: log.tidied(), has_snapshot, places })
     }
 }
 

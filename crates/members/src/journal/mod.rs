@@ -124,7 +124,7 @@ impl Journal {
             Some(&[format, complement]) if format == !complement => Some(format),
             _ => None,
         };
-        let Contents { number, length, log, has_snapshot, places } = match format {
+        let Contents { number, length, unmarked, log, has_snapshot, places } = match format {
             Some(FORMAT) => reader.contents().await?,
             Some(earlier::FORMAT) => earlier::contents(&mut reader).await?,
             Some(later) => return Some(Err(LaterFormat(later))),
@@ -139,7 +139,7 @@ impl Journal {
             log: log.clone().into(),
             is_unreadable: (!is_readable && files.iter().any(|name| name == JOURNAL)).into(),
             has_failed_read,
-            queue: Writer::spawn(boot.clone(), layout.clone()),
+            queue: Writer::spawn(boot.clone(), layout.clone(), unmarked),
             layout,
             snapshots: Vec::from_iter(files.iter().filter(|name| name.starts_with(SNAPSHOTS)).cloned()).into(),
             found: numbers.chain([number]).collect(),

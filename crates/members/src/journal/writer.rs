@@ -8,6 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
+use tutti_store::RESERVE_BYTES;
 
 use super::format::{FORMAT, JOURNAL, MAGIC, Place, Record, frame, framed, old_journal_file};
 use crate::blob::Blob;
@@ -55,14 +56,21 @@ impl Layout {
 pub struct Writer {
     boot: Arc<Boot>,
     layout: Arc<Mutex<Layout>>,
-    /// The offsets of the last two `Synced` records, of which the first is synced itself. `None` until the journal has been replaced.
-    marks: Option<[u64; 2]>,
+    marks: Marks,
+}
+
+/// An erased body would end the journal, unless a `Synced` follows it for certain.
+enum Marks {
+    /// The journal is as the boot found it, and takes no records. The bodies in this part of it must stay.
+    Found(Range<u64>),
+    /// The offsets of the last two `Synced` records. The first is synced itself.
+    Written([u64; 2]),
 }
 
 impl Writer {
-    pub fn spawn(boot: Arc<Boot>, layout: Arc<Mutex<Layout>>) -> mpsc::UnboundedSender<Job> {
+    pub fn spawn(boot: Arc<Boot>, layout: Arc<Mutex<Layout>>, unmarked: Range<u64>) -> mpsc::UnboundedSender<Job> {
         let (queue, jobs) = mpsc::unbounded_channel();
-        tokio::spawn(Self { boot, layout, marks: None }.run(jobs));
+        tokio::spawn(Self { boot, layout, marks: Marks::Found(unmarked) }.run(jobs));
         queue
     }
 
@@ -112,8 +120,9 @@ impl Writer {
 
     /// Says that the journal has just been synced.
     async fn mark(&mut self) -> Option<()> {
-        let length = self.layout.lock().length;
-        self.marks = self.marks.map(|[_, last]| [last, length]);
+        if let Marks::Written([_, last]) = self.marks {
+            self.marks = Marks::Written([last, self.layout.lock().length]);
+        }
         self.append(vec![framed(&Record::Synced)], false).await
     }
 
@@ -140,6 +149,8 @@ impl Writer {
         let old = self.layout.lock().number;
         if self.layout.lock().has_bodies_in(old) {
             self.boot.on_disk(|disk| async move { disk.sync(JOURNAL).await }).await?;
+            // A crash may have left that name, and in a copy of the folder it is another file.
+            self.boot.delete(vec![old_journal_file(old)]).await?;
             self.boot.link(vec![(JOURNAL.into(), old_journal_file(old))]).await?;
         }
         let mut bytes = [MAGIC, &[FORMAT, !FORMAT]].concat();
@@ -150,7 +161,7 @@ impl Writer {
             bytes.extend(frames);
             (layout.number, layout.length) = (number, bytes.len() as u64);
         }
-        self.marks = Some([0; 2]);
+        self.marks = Marks::Written([0; 2]);
         self.boot.write(JOURNAL.into(), bytes.into()).await
     }
 
@@ -164,14 +175,22 @@ impl Writer {
             }
             layout.number
         };
-        // An erased body would end the journal, unless a `Synced` follows it for certain. One nearly always does by now.
-        let end = ranges.get(&current).and_then(|ranges| ranges.iter().map(|range| range.end).max());
-        while self.marks.zip(end).is_some_and(|([synced, _], end)| synced < end) {
-            self.append(Vec::new(), true).await?;
-            self.mark().await?;
+        if let Some(ranges) = ranges.get_mut(&current) {
+            // That journal is tidied once it has been replaced. Only a disk that may need the room for that does not wait.
+            if let Marks::Found(unmarked) = &self.marks {
+                let is_short = self.boot.disk.measure_room().await.is_some_and(|room| room < RESERVE_BYTES);
+                ranges.retain(|range| is_short && !unmarked.contains(&range.start));
+                if !ranges.is_empty() {
+                    self.boot.on_disk(|disk| async move { disk.sync(JOURNAL).await }).await?;
+                }
+            }
+            // Nearly always a later entry has done this.
+            while matches!(self.marks, Marks::Written([synced, _]) if ranges.iter().any(|range| range.end > synced)) {
+                self.append(Vec::new(), true).await?;
+                self.mark().await?;
+            }
         }
-        // The journal that a boot has found is tidied once it has been replaced.
-        for (journal, ranges) in ranges.into_iter().filter(|&(it, _)| it != current || self.marks.is_some()) {
+        for (journal, ranges) in ranges {
             self.erase_in(journal, ranges).await?;
         }
         Some(())

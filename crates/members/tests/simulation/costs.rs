@@ -85,6 +85,19 @@ fn a_body_outlasts_the_journals_that_follow_its_own_and_is_not_written_again() {
 }
 
 #[test]
+fn a_member_whose_disk_is_full_frees_the_room_of_deleted_bodies() {
+    check(3, || async {
+        let (client, leader) = started().await;
+        let (full, names) = ((leader + 1) % 3, batch(&client, 0, 0, 0).await);
+        until("it has the body", async || machine(full, |it| it.drive.bodies().count() == 2)).await;
+        sleep_ms(100).await;
+        machine(full, |it| it.health = super::disk::Health::Full);
+        client.delete_all(names).await.unwrap();
+        until("it is erased", async || machine(full, |it| it.drive.bodies().count() == 0)).await;
+    });
+}
+
+#[test]
 fn a_member_behind_a_slower_link_gets_each_blob_once() {
     check(3, || async {
         let (client, leader) = started().await;
@@ -129,4 +142,16 @@ fn a_leader_whose_disk_is_far_slower_than_other_slow_ones_hands_over() {
     check(3, || async {
         assert!((1..=2).contains(&terms_with_syncs_of(2000, 60).await), "an election may take two terms")
     });
+}
+
+/// On real sockets an election may come between a stage and its commit, so only here is the suite given the client's own calls.
+#[test]
+fn the_client_passes_the_suite_of_every_store_while_names_are_shelved() {
+    let world = play(0, 3, async {
+        world(|w| (w.lines_per_page, w.has_no_history) = (Some(3), true));
+        members().for_each(start);
+        super::faults::until_status("all work", tutti_members::Status::can_spare_one).await;
+        tutti_testing::store::check(&*client()).await;
+    });
+    assert_eq!(world.failure, None);
 }

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use tutti_members::parts::Request;
 use tutti_store::Store;
 
 use super::disk::Drive;
@@ -39,6 +40,28 @@ fn no_answered_write_is_lost_and_no_name_loses_its_bytes_when_all_lose_power() {
         });
         assert_eq!(world.failure, None, "seed {seed}");
     }
+}
+
+/// A follower takes a body, its deletion and a later write with one sync. Erasing that body must not make the write look torn.
+#[test]
+fn a_power_cut_after_a_body_is_erased_loses_no_entry_that_was_synced_with_it() {
+    check(3, || async {
+        let (client, leader) = started().await;
+        let late = (leader + 1) % 3;
+        let refuse = move |_, to, it: &Request| match it {
+            Request::Append(append) if to == late && !append.entries.is_empty() => Fate::Refuse,
+            _ => Fate::Pass,
+        };
+        world(|w| w.filter = Some(Box::new(refuse)));
+        for (kind, name) in [(Call::Put, NAMES[3]), (Call::Delete, NAMES[3]), (Call::Put, NAMES[1])] {
+            assert!(call(&client, kind, name).await);
+        }
+        world(|w| w.filter = None);
+        until("it is erased", async || machine(late, |it| it.drive.bodies().count() == 0)).await;
+        cut_all_power();
+        members().filter(|&k| k != late).for_each(|k| machine(k, |it| it.drive = Drive::default()));
+        heal().await;
+    });
 }
 
 /// The folders that release f2d7d8c3's members left. Each has another snapshot, and later entries change names that are in those.

@@ -1,7 +1,7 @@
 //! Old ledgers: their names are on the shelf, and cost nothing that runs.
 
 use futures::future::join_all;
-use tutti_members::parts::{Line, Request};
+use tutti_members::parts::{Change, Line, Request};
 use tutti_members::{Client, Status};
 use tutti_store::{Fault, Store};
 
@@ -137,6 +137,27 @@ fn a_stale_member_fetches_only_what_it_missed_and_no_disk_keeps_what_was_replace
         assert_eq!(client.get(&pack(10)).await, Ok(None));
         assert_eq!(client.list("chain/packs/").await.unwrap().len(), 300);
     });
+}
+
+/// The leader saw that the name was free. Then the name was written and shelved, so the recent names no longer show it.
+#[test]
+fn a_change_that_a_new_shelf_has_overtaken_is_refused() {
+    let world = play(0, 3, async {
+        world(|w| w.lines_per_page = Some(4));
+        let (client, _) = started().await;
+        for number in 0..4 {
+            client.put(&pack(number), "first".into()).await.unwrap();
+        }
+        until("they are shelved", async || latest().catalogue.shelf().is_some()).await;
+        let entries = world(|w| w.entries.clone());
+        let mut repeat = entries.iter().rev().nth(1).unwrap().clone();
+        repeat.log_id.index += 2;
+        let openraft::impls::EntryPayload::Normal(command) = &mut repeat.payload else { panic!("it is a write") };
+        let [Change::Write(name, _, _, seen)] = &command.changes[..] else { panic!("it is a write") };
+        command.changes = vec![Change::Delete(name.clone(), *seen)];
+        assert_eq!(latest().catalogue.apply(&repeat), [None]);
+    });
+    assert_eq!(world.failure, None);
 }
 
 #[test]
