@@ -105,6 +105,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 | [After a restore only proofs, revocations and idempotency keys return](one-log/records.md) | joining settings and chains was where the bugs came from | the next batch after a lost id must ask to rewind |
 | [Every copy is a store with a few calls](one-log/stores.md) | a folder, a bucket, a mirror and the members then pass one suite | a write may land twice, or late |
 | [A mirror syncs once for an entry, and once for a body of any size](one-log/syncs.md) | a modest disk makes 30 syncs a second, and a tiny batch took 12 | a format for mirrors that earlier versions refuse |
+| [Members keep old names in a tree of pages, and bodies in their journal](one-log/members-store.md) | old members never started, and a batch cost 11 to 48 syncs | all members upgrade together, and only scrubbing checks old files |
 | [An earlier ledger is imported, and is changed only to shut the earlier program out](one-log/import.md) | the import can then be killed and run again | one stop, and no way back after the first new id |
 | [The evidence of a loss is kept in every copy, and each reader judges it anew](evidence.md) | a halt that lived in one process ended with that process | a restore needs every mirror, or `--lost` |
 | [Packs are found by their numbers, and a copy notes how many it has](ledger-age.md) | a listing, a walk and the cache each grew with the ledger | a pack that vanishes from an old ledger is missed for days |

@@ -25,17 +25,18 @@ The figures for raft-rs come from a trial that preceded this crate.
 
 1. *Warm:* a leader commits a fresh entry without it, and sends its catalogue and term. *Cold:* it asks every other member twice, nobody
    may restart in between, and it takes the best log of [the commonest ledger](#two-catalogues), and the highest term. The two are tried side by side.
-2. It reads its newest 4 GiB of files, and fetches every blob that it lacks or has damaged.
+2. It reads its newest 4 MiB of blobs, and fetches every blob that it lacks, on [the shelf](members-store.md) too. It reads the other recent blobs once it runs.
 3. It spends its vote in that term, saves all this with one rename, and starts Raft.
 
 **A boot** (`boot.rs`) lasts from a start check until the clocks jump, the disk fails or the process ends. Every message and write passes
 through it. The next boot begins in the same process, once the last one's writes have landed. So a full disk causes no loop of crashes, and
 the member can still say what is wrong and report its log. A hung disk ends no boot: disks that stall together would otherwise all need a
-cold start. Its member hands over after 400 ms, and takes no part after 5 s.
+cold start. Its member hands over after 400 ms to one that is four times as quick, and takes no part after 5 s.
 
-**Blobs** (`files.rs`, `leader.rs`). The leader numbers a blob within its term, puts it on most disks, and only then proposes its name. Each
+**Blobs** (`files.rs`, `proposals.rs`). The leader numbers a blob within its term, puts it on most disks, and only then proposes its name. Each
 entry carries a *floor*, the lowest number still on its way. The catalogue refuses a blob below the floor. So a blob that is below the floor
 and not in the catalogue is *buried* for ever, and that one test serves both the sweep and a follower that catches up past a deleted blob.
+[Old names lie in pages on disk, and bodies in the journal.](members-store.md)
 
 **The client** asks the last leader. After 50 ms it asks the others only whether they lead, so a slow chunk is not sent three times. Each call
 has an id, so a create that the client repeats across an election still learns that it won.
@@ -50,7 +51,7 @@ before a catalogue's label (`lineage.rs`). It is an ordinary name that no list s
 | Several ledgers, at a cold start | Takes the one that the most disks have. It waits if two tie, or while another member runs on a rival catalogue |
 | A ledger on its disk, and a catalogue with no label | Waits |
 | A ledger on its disk, and another ledger | Copies its own to `set-aside-…/` in its folder, in an archive's layout and without bodies, and then follows |
-| A best log that lacks an entry which most disks took in its own term, or that lacks most disks' label | Waits, at a cold start |
+| A best log that lacks an entry which most disks show to be committed, or that lacks most disks' label | Waits, at a cold start |
 | A journal that it cannot read | Reports no log, and follows only a catalogue in which a ledger has been begun. A cold start needs most logs |
 
 Raising the term to the clock at each cold start would also prefer the catalogue that ran last. But one clock that was once ahead would then decide. A new field in the catalogue would have changed the journal's format, and ended upgrades of one member at a time.
@@ -87,7 +88,7 @@ On the code of release 0.2.0, seeds 2,000,000 to 2,049,999 passed too, a fifth o
 | 3; 1 | 40,000 | 5,196,918 | 743,328 | 250,298 | 0 |
 | 5; 2 | 10,000 | 1,268,100 | 206,592 | 72,958 | 0 |
 
-**Each rule has a test that fails without it.** [members-mutants.patch](members-mutants.patch) adds 39 switches, which the variable `MUTANT`
+**Each rule has a test that fails without it.** [members-mutants.patch](members-mutants.patch) adds 39 switches to release 0.2.0, which the variable `MUTANT`
 turns on, and a test caught each. Storms catch these:
 
 | Without | Failed, of 200 storms |
@@ -135,7 +136,7 @@ an upload on the crowded machine. All three members then write 1.2 GB to the one
 
 ## Memory
 
-**Under bodies, a member's live heap is level at about 6 MiB. With packs it still grows.**
+**Under bodies, a member's live heap is level at about 6 MiB.** [It no longer grows with the packs.](members-store.md)
 
 Over an hour of those bodies, under a load of 70 to 170, the benchmark's members grew from 54 to 63 MiB resident to 76 to 101. A create took 2.1 ms at the median, and 2 s at worst.
 An earlier run under `nice` ended after nine minutes, when no member led for 2 s.
@@ -152,17 +153,6 @@ did not, and now does. Two runs side by side, with their files in memory, read `
 
 So one heap moves in steps, with the bursts of chunks. Neither run lasted the hour that was aimed for: both ended after 35 minutes, when no member led for 2 s. The machine's load was about 300 then, and no other cause was looked for.
 
-A pack's bytes take no memory, but its two names do. From 2,000 to 20,000 packs, which is five million entries, a member grew from 21 to 50 MiB with one heap. By the sizes of the types, each name takes about 860 bytes:
-64 for its text, 190 in each of the live catalogue, Raft's snapshot and the next snapshot while that is built, 80 in the list of files, and 140 in the snapshot's buffer.
-
-| Option | Verdict |
-|---|---|
-| Share the three catalogues, in a persistent map or in full pages | It would save 40 to 65%, by the same arithmetic, and the memory would still grow. Not built |
-| Keep old names in pages on disk | Level. But only the catalogue may say that a name is absent, so a page that is damaged on every member would stop creates, and a start check and a snapshot would need a second way to travel. Not built |
-| Merge old packs in the ledger | Level enough, but it changes a modelled rule, and every copy's layout |
-
-So [the growth](../../docs/known-issues.md#limits-that-can-be-exceeded) stays, at about 65 MB a year for a busy queue.
-
 ## Limits
 
 - A member that is resumed from a snapshot of its memory, with no jump of any clock, runs no start check. That is an archive that forgets, and [no rule can see it](../limits.md#a-member-that-is-resumed-with-its-clocks).
@@ -170,5 +160,5 @@ So [the growth](../../docs/known-issues.md#limits-that-can-be-exceeded) stays, a
   waits for the first.
 - A member goes on without a blob only once every other has said that it has none. So a blob that is damaged on all that run holds up a start,
   or a follower that catches up, until the rest return.
-- Files beyond the newest 4 GiB are checked only when they are read, and by scrubbing, at one file every 5 s.
+- Files on the shelf are checked only when they are read, and [by scrubbing](members-store.md#what-it-costs).
 - The timers suit round trips of up to about 70 ms between most members.
