@@ -202,6 +202,7 @@ its time. [The known issues](../docs/known-issues.md) are what is open today. Ea
 | [A check vouched for something other than what it had read](causes/unchecked-claims.md) | Read an input once, and check the very bytes that are used. |
 | [A caller was checked once, and then neither bounded nor checked again](causes/access.md) | Bound what every caller can hold, and end its connections when its credential ends. |
 | [A worker's budget left something out](causes/budgets.md) | Count everything that is resident or sent, and measure the whole process. |
+| [Work grew with the age of the ledger](causes/age.md) | Nothing on a running path may list, read or hold all that the ledger has ever had. |
 | [The leader's picture of the cluster was stale, partial or a worker's word](causes/leaders-view.md) | Judge nodes by the work that they finish, for each queue, and show the same facts in every view. |
 | [Settings, playbooks and launchers assumed the first, healthy run](causes/settings-and-deployment.md) | Test the tools on a cluster that has changed or is broken, and run the documents' commands. |
 | [A test raced a timer, or could not fail](causes/tests.md) | Wait for events, and take a defence out to see its test fail. |

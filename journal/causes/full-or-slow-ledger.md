@@ -61,3 +61,6 @@ Wrong answers:
 - [Every coordinator was ready while the archive failed all writes](../bugs/standbys-were-ready-with-no-leader.md)
 - [A large ledger got no leader while its archive needed a whole state](../bugs/large-state-deposed-each-leader.md)
 - [With an archive, one queue that crowds the ledger still gets the others refused](../bugs/crowding-beside-an-archive.md)
+- [On slow disks, syncs stopped saves](../bugs/syncs-stopped-saves-on-slow-disks.md)
+- [Members with equally slow disks passed the lead around](../bugs/members-passed-the-lead-around.md)
+- [A refill of large packs never ended on a slow link](../bugs/a-refill-of-large-packs-never-ended.md)

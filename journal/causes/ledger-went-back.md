@@ -68,3 +68,5 @@ Other broken promises:
 - [The benchmark's `node stop` left the workers' marks](../bugs/benchmark-kept-the-marks.md)
 - [The status missed a mark that was not saved](../bugs/status-missed-an-unsaved-mark.md)
 - [With `--serve-without-archive`, a leader let standbys answer from a store that had gone back](../bugs/leader-vouched-for-an-old-store.md)
+- [An append's second look could read the boundary first](../bugs/second-look-read-the-boundary-first.md)
+- [A mirror counted an entry that it had not synced](../bugs/a-mirror-counted-an-entry-that-it-had-not-synced.md)

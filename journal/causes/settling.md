@@ -43,3 +43,4 @@ Other broken promises:
 - [An empty batch that rewinds read as harmless at the moment of its publication](../bugs/empty-rewind-hid-at-its-publication.md)
 - [A running settler never saw that a lost batch had got its proof back](../bugs/settler-kept-a-returned-batch-as-lost.md)
 - [The settler paid for a withdrawal behind a step that was stuck no more](../bugs/settler-withdrew-for-a-step-that-was-settled.md)
+- [A block that was proven with new keys within their notice stopped settlement](../bugs/keys-within-their-notice-stopped-settlement.md)
