@@ -131,7 +131,13 @@ async fn patiently<T, F: Future<Output = Result<T, Fault>>>(call: impl Fn() -> F
 #[async_trait]
 impl Store for Patient {
     async fn create(&self, name: &str, bytes: Bytes) -> Result<bool, Fault> {
-        patiently(|| self.0.create(name, bytes.clone())).await
+        match self.0.create(name, bytes.clone()).await {
+            // The repeat is another call, which may lose to this one.
+            Err(Fault::Down(_)) => {
+                Ok(patiently(|| self.0.create(name, bytes.clone())).await? || self.get(name).await? == Some(bytes))
+            }
+            created => created,
+        }
     }
     async fn put(&self, name: &str, bytes: Bytes) -> Result<(), Fault> {
         patiently(|| self.0.put(name, bytes.clone())).await
