@@ -59,6 +59,8 @@ With the chunks charged at the next sync it came 0.5 s later. Both runs are from
 | Acknowledge deletions and vouchers with no sync | By reasoning: a power cut could then take back an entry that a member has applied | They are entries like any other |
 | A conversion gives each old file its name on the shelf before the member votes | Three million took over 120 s | That is done while it runs. They start in 9 s |
 | Erase nothing from the journal that a boot has found | A disk that its bodies had filled could not free them | It does so if it is short of room |
+| Trust a body that reads back sound at a start | [Its sync may have failed](../bugs/a-member-trusted-a-body-whose-sync-had-failed.md) | The bodies after the last sync are written again |
+| Convert the folder before anything else | One full disk kept every member from its cold start | That member reports no log |
 | Keep a second name that a crash left on the journal | In a copied folder that is another file, and one storm of 300 damaged it | It is made afresh |
 
 Twelve rules were switched off in turn, and tests caught ten. The other two got tests of their own: the wait before a body is erased, and the refusal of a change that a new shelf has overtaken.

@@ -13,7 +13,7 @@
 //! `Synced` follows, since a power cut may have kept that body's entry and lost its bytes. One that does not even lead to its
 //! snapshot is *unreadable*, which is not the same as empty.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -63,12 +63,20 @@ impl Place {
     }
 }
 
+/// What follows a journal's last `Synced`.
+#[derive(Default)]
+pub struct Tail {
+    /// From there to the last vote or entry. A bad body in this part would cost the log that record.
+    pub records: Range<u64>,
+    /// If their sync has failed, the kernel may go on showing these bytes and never write them. So they are written again.
+    pub bodies: BTreeMap<Place, Bytes>,
+}
+
 /// What a journal holds.
 pub struct Contents {
     pub number: u64,
     pub length: u64,
-    /// From the last `Synced` to the last vote or entry. A bad body in this part would cost the log that record.
-    pub unmarked: Range<u64>,
+    pub tail: Tail,
     /// Only the vote, if the snapshot is unreadable.
     pub log: Log,
     pub has_snapshot: bool,
@@ -78,7 +86,7 @@ pub struct Contents {
 impl Contents {
     pub fn nothing() -> Self {
         let log = Log::after(Default::default());
-        Self { number: 0, length: 0, unmarked: 0..0, log, has_snapshot: false, places: [].into() }
+        Self { number: 0, length: 0, tail: Tail::default(), log, has_snapshot: false, places: [].into() }
     }
 }
 
@@ -127,18 +135,18 @@ impl<'a> Reader<'a> {
         let (Some(Record::Snapshot(number)), mut length) = self.record(HEAD_BYTES as u64).await? else {
             return Some(Contents::nothing());
         };
-        let (mut records, mut synced, mut unmarked) = (Vec::new(), 0, 0..0);
+        let (mut records, mut synced, mut tail) = (Vec::new(), 0, Tail::default());
         while let (Some(record), end) = self.record(length).await? {
             length = end;
             match record {
-                Record::Synced => (synced, unmarked) = (records.len(), end..end),
+                Record::Synced => (synced, tail.records) = (records.len(), end..end),
                 Record::Body(blob) => {
                     records.push(Record::Held(Place { blob, journal: number, offset: end }));
                     length += blob.length;
                 }
                 record => {
                     records.push(record);
-                    unmarked.end = end;
+                    tail.records.end = end;
                 }
             }
         }
@@ -148,9 +156,12 @@ impl<'a> Reader<'a> {
         for (k, record) in records.into_iter().enumerate() {
             match record {
                 Record::Held(place) => {
-                    let may_be_torn = k >= synced && place.journal == number;
-                    if may_be_torn && !place.blob.matches(&self.part(place.offset, place.blob.length).await?) {
-                        break;
+                    if k >= synced && place.journal == number {
+                        let bytes = self.part(place.offset, place.blob.length).await?;
+                        if !place.blob.matches(&bytes) {
+                            break;
+                        }
+                        tail.bodies.insert(place, bytes);
                     }
                     places.insert(place);
                 }
@@ -158,7 +169,7 @@ impl<'a> Reader<'a> {
                 _ => {}
             }
         }
-        Some(Contents { number, length, unmarked, log: log.tidied(), has_snapshot, places })
+        Some(Contents { number, length, tail, log: log.tidied(), has_snapshot, places })
     }
 }
 

@@ -124,8 +124,13 @@ impl Journal {
             Some(&[format, complement]) if format == !complement => Some(format),
             _ => None,
         };
-        let Contents { number, length, unmarked, log, has_snapshot, places } = match format {
+        let Contents { number, length, tail, log, has_snapshot, places } = match format {
             Some(FORMAT) => reader.contents().await?,
+            // A conversion writes. A member that cannot must still answer the others' cold start, as one whose read has failed does.
+            Some(earlier::FORMAT) if boot.disk.trouble().is_some() => {
+                reader.has_failed = true;
+                Contents::nothing()
+            }
             Some(earlier::FORMAT) => earlier::contents(&mut reader).await?,
             Some(later) => return Some(Err(LaterFormat(later))),
             None => Contents::nothing(),
@@ -139,7 +144,7 @@ impl Journal {
             log: log.clone().into(),
             is_unreadable: (!is_readable && files.iter().any(|name| name == JOURNAL)).into(),
             has_failed_read,
-            queue: Writer::spawn(boot.clone(), layout.clone(), unmarked),
+            queue: Writer::spawn(boot.clone(), layout.clone(), tail),
             layout,
             snapshots: Vec::from_iter(files.iter().filter(|name| name.starts_with(SNAPSHOTS)).cloned()).into(),
             found: numbers.chain([number]).collect(),

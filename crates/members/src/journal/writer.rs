@@ -10,7 +10,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 use tutti_store::RESERVE_BYTES;
 
-use super::format::{FORMAT, JOURNAL, MAGIC, Place, Record, frame, framed, old_journal_file};
+use super::format::{FORMAT, JOURNAL, MAGIC, Place, Record, Tail, frame, framed, old_journal_file};
 use crate::blob::Blob;
 use crate::boot::Boot;
 
@@ -61,16 +61,16 @@ pub struct Writer {
 
 /// An erased body would end the journal, unless a `Synced` follows it for certain.
 enum Marks {
-    /// The journal is as the boot found it, and takes no records. The bodies in this part of it must stay.
-    Found(Range<u64>),
+    /// The journal is as the boot found it, and takes no records.
+    Found(Tail),
     /// The offsets of the last two `Synced` records. The first is synced itself.
     Written([u64; 2]),
 }
 
 impl Writer {
-    pub fn spawn(boot: Arc<Boot>, layout: Arc<Mutex<Layout>>, unmarked: Range<u64>) -> mpsc::UnboundedSender<Job> {
+    pub fn spawn(boot: Arc<Boot>, layout: Arc<Mutex<Layout>>, tail: Tail) -> mpsc::UnboundedSender<Job> {
         let (queue, jobs) = mpsc::unbounded_channel();
-        tokio::spawn(Self { boot, layout, marks: Marks::Found(unmarked) }.run(jobs));
+        tokio::spawn(Self { boot, layout, marks: Marks::Found(tail) }.run(jobs));
         queue
     }
 
@@ -144,7 +144,7 @@ impl Writer {
         Some(())
     }
 
-    /// The old journal gets a second name if it has bodies, so that none is written again.
+    /// The old journal gets a second name if it has bodies, so that only those of a [`Tail`] are written again.
     async fn replace(&mut self, number: u64, frames: Vec<u8>) -> Option<()> {
         let old = self.layout.lock().number;
         if self.layout.lock().has_bodies_in(old) {
@@ -155,14 +155,32 @@ impl Writer {
         }
         let mut bytes = [MAGIC, &[FORMAT, !FORMAT]].concat();
         frame(&Record::Snapshot(number), &mut bytes);
+        let mut moved = Vec::new();
         {
+            let tail = if let Marks::Found(tail) = &mut self.marks { std::mem::take(tail) } else { Tail::default() };
             let mut layout = self.layout.lock();
-            layout.places.iter().for_each(|&place| frame(&Record::Held(place), &mut bytes));
+            for &place in &layout.places {
+                let Some(body) = tail.bodies.get(&place) else {
+                    frame(&Record::Held(place), &mut bytes);
+                    continue;
+                };
+                frame(&Record::Body(place.blob), &mut bytes);
+                moved.push((place, Place { journal: number, offset: bytes.len() as u64, ..place }));
+                bytes.extend(body);
+            }
             bytes.extend(frames);
+            // The file gets its name only once it is synced.
+            frame(&Record::Synced, &mut bytes);
             (layout.number, layout.length) = (number, bytes.len() as u64);
         }
-        self.marks = Marks::Written([0; 2]);
-        self.boot.write(JOURNAL.into(), bytes.into()).await
+        self.marks = Marks::Written([bytes.len() as u64; 2]);
+        self.boot.write(JOURNAL.into(), bytes.into()).await?;
+        let places = &mut self.layout.lock().places;
+        for (from, to) in moved {
+            places.remove(&from);
+            places.insert(to);
+        }
+        Some(())
     }
 
     async fn erase(&mut self, blobs: Vec<Blob>) -> Option<()> {
@@ -177,9 +195,9 @@ impl Writer {
         };
         if let Some(ranges) = ranges.get_mut(&current) {
             // That journal is tidied once it has been replaced. Only a disk that may need the room for that does not wait.
-            if let Marks::Found(unmarked) = &self.marks {
+            if let Marks::Found(tail) = &self.marks {
                 let is_short = self.boot.disk.measure_room().await.is_some_and(|room| room < RESERVE_BYTES);
-                ranges.retain(|range| is_short && !unmarked.contains(&range.start));
+                ranges.retain(|range| is_short && !tail.records.contains(&range.start));
                 if !ranges.is_empty() {
                     self.boot.on_disk(|disk| async move { disk.sync(JOURNAL).await }).await?;
                 }

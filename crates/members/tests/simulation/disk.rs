@@ -20,6 +20,8 @@ pub struct Drive {
     unsynced_names: BTreeMap<String, Option<Bytes>>,
     /// What each file that was changed in place held when it was last synced.
     unsynced_bytes: BTreeMap<String, Bytes>,
+    /// The part of the journal whose sync has failed. It can be read, but no later sync writes it.
+    never_written: Option<Range<usize>>,
 }
 
 /// How a machine's disk behaves, whatever it holds.
@@ -35,6 +37,8 @@ pub enum Health {
     Unreadable,
     /// Only the writes of snapshots hang.
     HungOnSnapshots,
+    /// The journal's next sync fails.
+    FailsOneSync,
 }
 
 impl Drive {
@@ -125,6 +129,7 @@ impl Drive {
             Some(bytes) => self.files.insert(name.into(), bytes),
             None => self.files.remove(name),
         };
+        self.never_written.take_if(|_| name == "journal");
         // If the former file comes back, it has only what was synced.
         let before = self.unsynced_bytes.remove(name).or(before);
         self.unsynced_names.entry(name.into()).or_insert(before);
@@ -229,7 +234,22 @@ impl Disk for Process {
     }
 
     async fn sync(&self, name: &str) -> Result<(), Fault> {
-        self.sync_with(name, |drive| drop(drive.unsynced_bytes.remove(name))).await;
+        let fails = self.on_machine(|it| it.health == Health::FailsOneSync) == Some(true);
+        let sync = |drive: &mut Drive| {
+            let (synced, Some(file)) = (drive.unsynced_bytes.remove(name), drive.files.get(name)) else { return };
+            drive.never_written =
+                synced.filter(|_| fails).map(|it| it.len()..file.len()).or(drive.never_written.take());
+            if let Some(range) = drive.never_written.clone() {
+                let mut bytes = file.to_vec();
+                bytes[range].fill(0);
+                drive.unsynced_bytes.insert(name.into(), bytes.into());
+            }
+        };
+        self.sync_with(name, sync).await;
+        if fails {
+            self.on_machine(|it| it.health = Health::Well);
+            return Err(Fault::Down("the sync has failed".into()));
+        }
         Ok(())
     }
 

@@ -5,7 +5,7 @@ use std::fs;
 use tutti_members::parts::Request;
 use tutti_store::Store;
 
-use super::disk::Drive;
+use super::disk::{Drive, Health};
 use super::faults::{started, until_status};
 use super::oracle::*;
 use super::storm::{keep_calling, shelved_and_staged_names};
@@ -64,6 +64,21 @@ fn a_power_cut_after_a_body_is_erased_loses_no_entry_that_was_synced_with_it() {
     });
 }
 
+#[test]
+fn a_body_whose_sync_has_failed_is_written_again() {
+    check(3, || async {
+        let (client, _) = started().await;
+        sleep_ms(100).await;
+        members().for_each(|k| machine(k, |it| it.health = Health::FailsOneSync));
+        call_until_answered(&client, Call::Create, NAMES[3]).await;
+        until_status("all work", |it| it.can_spare_one()).await;
+        cut_all_power();
+        let is_kept = |blob| members().filter(|&k| machine(k, |it| it.drive.has_sound(blob))).count() >= 2;
+        assert!(latest().blobs().iter().all(is_kept));
+        heal().await;
+    });
+}
+
 /// The folders that release f2d7d8c3's members left. Each has another snapshot, and later entries change names that are in those.
 /// Each object holds its own name.
 fn stored(number: u8) -> Drive {
@@ -105,6 +120,21 @@ fn an_earlier_releases_folders_open_whole_though_the_power_fails_at_any_step() {
         });
         assert_eq!(world.failure, None, "after {ms} ms");
     }
+}
+
+#[test]
+fn a_member_that_has_no_room_to_convert_its_folder_keeps_no_other_from_starting() {
+    check(3, || async {
+        world(|w| w.has_no_history = true);
+        members().for_each(|k| machine(k, |it| it.drive = stored(k)));
+        let full = fastrand::u8(members());
+        machine(full, |it| it.health = Health::Full);
+        members().for_each(start);
+        until_status("the others work", |it| it.works()).await;
+        assert_eq!(client().list("").await.unwrap().len(), 16);
+        machine(full, |it| it.health = Health::Well);
+        until_status("all work", |it| it.can_spare_one() && it.problems().is_empty()).await;
+    });
 }
 
 #[test]
