@@ -1,11 +1,13 @@
 //! The archive and the mirrors, as one coordinator or one command reaches them.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use futures::future::join_all;
+use parking_lot::Mutex;
 use tutti_records::LedgerId;
 use tutti_store::{Endpoint, Fault, Store};
 
@@ -34,13 +36,15 @@ pub struct Copies {
     pub(crate) pack_entries: u64,
     pub(crate) cache: Option<PathBuf>,
     pub(crate) has_lost_mirrors: bool,
+    /// The mirrors whose last answer to a new ledger's first bid showed another ledger.
+    pub(crate) strangers: Arc<Mutex<BTreeSet<u8>>>,
 }
 
 impl Copies {
     /// The archive alone.
     pub fn new(archive: Arc<dyn Store>) -> Copies {
-        let (mirrors, ledger) = Default::default();
-        Copies { archive, mirrors, ledger, pack_entries: PACK_ENTRIES, cache: None, has_lost_mirrors: false }
+        let (mirrors, ledger, strangers) = Default::default();
+        Copies { archive, mirrors, ledger, pack_entries: PACK_ENTRIES, cache: None, has_lost_mirrors: false, strangers }
     }
 
     /// Adds the mirror of a running coordinator.

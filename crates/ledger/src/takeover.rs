@@ -7,7 +7,6 @@ use futures::future::join_all;
 use tutti_records::{Edit, LeaderRecord, UploadId};
 
 use crate::append::{Appender, unattested};
-use crate::calls::Head;
 use crate::chain::Chain;
 use crate::choice::Findings;
 use crate::copies::{ARCHIVE, Copies, mirror_name};
@@ -93,16 +92,25 @@ impl Takeover<'_> {
         Ok(Bid::Won(chain, appender))
     }
 
-    /// A plain `init` cannot see the mirrors of stopped coordinators, so a new ledger's first bid looks for them.
+    /// A plain `init` cannot see the mirrors of stopped coordinators, so a new ledger's first bid looks for them. One that it has
+    /// found counts until it answers otherwise, since silence does not show that its ledger is gone.
     async fn refuse_second_ledger(&self) -> Result<()> {
         let (ledger, mut anyones) = (self.copies.ledger()?, self.copies.clone());
         anyones.mirrors.iter_mut().for_each(|link| link.ledger = Arc::default());
-        let is_stranger = |head: &Head| head.label.is_some_and(|label| label.ledger != ledger);
-        match anyones.roll_call().await.into_iter().find(|(_, head)| head.as_ref().is_ok_and(is_stranger)) {
-            Some((number, _)) => Err(Error::Unavailable(format!(
+        let heads = anyones.roll_call().await;
+        let mut strangers = self.copies.strangers.lock();
+        for (number, head) in heads {
+            match head {
+                Ok(head) if head.label.is_some_and(|label| label.ledger != ledger) => strangers.insert(number),
+                Ok(_) => strangers.remove(&number),
+                Err(_) => continue,
+            };
+        }
+        match strangers.first() {
+            Some(&number) => Err(Error::Unavailable(format!(
                 "this ledger is new, and {} holds another, whose ids it would give out again. To give that one up, move that \
-                 --data-dir aside. To keep it, stop the coordinators, delete `chain` in the archive and in each --data-dir of the \
-                 new ledger, and run `tutti ledger restore`",
+                 --data-dir aside, and start its coordinator or restart the others. To keep it, stop the coordinators, delete \
+                 `chain` in the archive and in each --data-dir of the new ledger, and run `tutti ledger restore`",
                 mirror_name(number)
             ))),
             None => Ok(()),

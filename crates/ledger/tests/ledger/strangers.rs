@@ -251,6 +251,24 @@ async fn a_ledger_that_init_made_beside_stopped_coordinators_serves_nobody() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_second_ledger_stays_refused_while_the_old_mirror_is_away_and_begins_once_that_is_empty() {
+    let (rig, _) = begun_anew(None).await;
+    rig.start_all();
+    for is_away in [false, true] {
+        rig.cut_off(2, is_away);
+        sleep(Duration::from_secs(30)).await;
+        for number in 0..2 {
+            assert!(rig.ledger(number).bid().await.err().unwrap().to_string().contains("mirror 2 holds another"));
+        }
+    }
+    rig.stop(2);
+    rig.hosts[2].disk.edit(Snapshot::clear);
+    rig.cut_off(2, false);
+    rig.start(2);
+    add_queue(&rig.lead(0).await, QUEUE).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_new_ledger_begins_beside_a_dead_mirror_and_beside_a_strange_one_whose_ids_it_skips() {
     for skips in [false, true] {
         let (rig, _) = begun_anew(skips.then(|| [(QUEUE.into(), 1)].into())).await;
