@@ -7,7 +7,7 @@
 //! The cluster knows no genesis, so until a chain has a proof, or a batch that can be proven, every batch fits. It gives way only
 //! to an upload that may come before it. The child of a failed first batch is saved and fails, so that its own child fails too.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant};
 
 use axum::http::StatusCode;
@@ -49,6 +49,8 @@ struct Misfit {
     link: StateTransition,
     /// That of its last upload.
     name_of_copies: String,
+    /// It has fitted at last, and counts only until that upload is saved.
+    has_fitted: bool,
 }
 
 impl Leader {
@@ -74,10 +76,12 @@ impl Leader {
                 sleep(POLL_PERIOD).await;
                 continue;
             }
-            let mut waiting = view.state().batches(&batch.upload.queue).filter_map(|(_, waiting)| waiting.link);
+            let waiting = view.state().batches(&batch.upload.queue).filter_map(|(_, waiting)| waiting.link);
+            let rivals = HashSet::<Digest>::from_iter(waiting.map(|link| link.start));
+            let may_fit = |link: StateTransition| tip.admits(link) || rivals.contains(&link.start);
             let may_come = may_be_first
                 || age < EARLIER_IDS_WAIT_MAX
-                || waiting.any(|link| link.start == batch.link.start)
+                || leads_back(batch.link, self.misfits.on_their_way(&batch, &others), may_fit)
                 || others.iter().any(|&(_, began)| began < first_seen + DOUBT_TIME)
                 || (age < DOUBT_TIME && (has_pipe || self.is_a_coordinator_silent(view.state())));
             if may_come {
@@ -88,7 +92,7 @@ impl Leader {
                 "Send the batch before it first, or pack it again, or submit it with rewind if the chain has gone back";
             break Err(Problem::conflict(format!("{}. {advice}", misfit(tip))));
         };
-        self.misfits.0.lock().remove(&batch.name());
+        self.misfits.settle(&batch, verdict.is_ok());
         verdict
     }
 
@@ -119,21 +123,45 @@ impl Misfits {
     /// When the batch was first seen.
     fn note(&self, batch: &Unnamed) -> Instant {
         let (mut misfits, name) = (self.0.lock(), batch.name());
+        misfits.retain(|_, it| !it.has_fitted || it.last_seen.elapsed() < DOUBT_TIME);
         if misfits.len() >= MISFITS_MAX && !misfits.contains_key(&name) {
             misfits.clear();
         }
-        let earlier = misfits.get(&name).filter(|it| batch.upload.began < it.last_seen + DOUBT_TIME);
+        let earlier = misfits.get(&name).filter(|it| !it.has_fitted && batch.upload.began < it.last_seen + DOUBT_TIME);
         let first_seen = earlier.map_or(batch.seal.at, |it| it.first_seen);
         let name_of_copies = batch.upload.terms.name_of_copies();
-        misfits.insert(name, Misfit { first_seen, last_seen: Instant::now(), link: batch.link, name_of_copies });
+        misfits.insert(
+            name,
+            Misfit { first_seen, last_seen: Instant::now(), link: batch.link, name_of_copies, has_fitted: false },
+        );
         first_seen
+    }
+
+    /// The batch has fitted, or is refused for good.
+    fn settle(&self, batch: &Unnamed, has_fitted: bool) {
+        let mut misfits = self.0.lock();
+        if let Some(misfit) = misfits.remove(&batch.name()).filter(|_| has_fitted) {
+            let name_of_copies = batch.upload.terms.name_of_copies();
+            misfits.insert(batch.name(), Misfit { last_seen: Instant::now(), name_of_copies, has_fitted, ..misfit });
+        }
+    }
+
+    /// The queue's batches that have been told to come again, or have come and are among these unsaved uploads.
+    fn on_their_way(&self, batch: &Unnamed, unsaved: &[(String, Instant)]) -> Vec<StateTransition> {
+        let is_on_its_way = |it: &Misfit| {
+            let is_awaited = !it.has_fitted && it.last_seen.elapsed() < DOUBT_TIME;
+            is_awaited || (it.has_fitted && unsaved.iter().any(|(name, _)| *name == it.name_of_copies))
+        };
+        let misfits = self.0.lock();
+        let found = misfits.iter().filter(|((queue, _), it)| *queue == batch.upload.queue && is_on_its_way(it));
+        found.map(|(_, it)| it.link).collect()
     }
 
     /// Whether a batch that is being held ends where this one starts, or one of these uploads has yet to show where it ends.
     fn may_come_before<'a>(&self, batch: &Unnamed, mut uploads: impl Iterator<Item = &'a str>) -> bool {
         let misfits = self.0.lock();
         let is_held = |((queue, _), it): &(&(QueueName, Digest), &Misfit)| {
-            *queue == batch.upload.queue && it.last_seen.elapsed() < DOUBT_TIME
+            *queue == batch.upload.queue && !it.has_fitted && it.last_seen.elapsed() < DOUBT_TIME
         };
         let held = Vec::from_iter(misfits.iter().filter(is_held).map(|(_, it)| it));
         held.iter().any(|it| it.link.end == batch.link.start && it.link.start != it.link.end)
@@ -159,6 +187,22 @@ impl Unnamed<'_> {
     }
 }
 
+/// Whether `last` may fit, or some of `links` lead to it from one that may. Each link is followed once, so a cycle leads nowhere.
+fn leads_back(
+    last: StateTransition,
+    mut links: Vec<StateTransition>,
+    may_fit: impl Fn(StateTransition) -> bool,
+) -> bool {
+    let mut found = vec![last];
+    while let Some(link) = found.pop() {
+        if may_fit(link) {
+            return true;
+        }
+        found.extend(links.extract_if(.., |before| before.end == link.start));
+    }
+    false
+}
+
 fn misfit(tip: Tip) -> String {
     let why = match tip {
         Tip::Proof { id, .. } => format!("it does not start where batch {id} ends, which is the end of the chain"),
@@ -166,4 +210,20 @@ fn misfit(tip: Tip) -> String {
         Tip::Unknown { last_lost } => format!("a restore lost batch {last_lost}, so the chain's end is not known"),
     };
     format!("batch not saved: {why}")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_unbroken_run_of_batches_leads_back_to_the_chains_end() {
+        let link = |(start, end): (u8, u8)| StateTransition { start: [start; 32], end: [end; 32], rewinds: false };
+        let leads = |links: &[(u8, u8)]| {
+            leads_back(link((3, 4)), links.iter().copied().map(link).collect(), |it| it.start == [1; 32])
+        };
+        assert!(leads(&[(3, 4), (1, 2), (9, 3), (2, 3)]));
+        assert!(!leads(&[(3, 4), (1, 2)]) && !leads(&[(3, 4), (2, 3)]));
+        assert!(!leads(&[(3, 4), (4, 3), (3, 3), (1, 2)]));
+    }
 }

@@ -315,6 +315,28 @@ async fn a_repeated_post_is_not_refused_for_good_while_the_batch_before_it_comes
 }
 
 #[tokio::test]
+async fn a_post_is_not_refused_for_good_while_the_batch_before_it_waits_out_a_429() {
+    let cluster = start_with_no_proof().await;
+    cluster.prove(0).await;
+    let [first, second, third] = [1, 2, 3].map(|seed| cluster.generate(seed));
+    let mut slow = open_whole(&cluster, "coordinator-0", &first, "slow").await;
+    uploads_are_open(&cluster, 1).await;
+    let sent = Instant::now();
+    let refusal = send(&cluster, "coordinator-0", &second).await.answer().await;
+    slow.write(&first).await;
+    // Only a stall gives other answers.
+    let is_awaited = (refusal.status, slow.answer().await.status) == (429, 202);
+    // A lone misfit would get its 409 after 5 s, and the second batch is forgotten after 30 s.
+    let began = Instant::now();
+    while is_awaited && began.elapsed() < Duration::from_secs(7) {
+        let answer = send(&cluster, "coordinator-0", &third).await.answer().await;
+        let is_in_time = sent.elapsed() < Duration::from_secs(30);
+        assert!(answer.status != 409 || !is_in_time, "{answer:?}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
 async fn a_stale_post_is_refused_for_good_though_a_batch_waits() {
     let (cluster, batches) = start_chain().await;
     cluster.hold([batches[0].clone()]).await;
