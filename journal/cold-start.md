@@ -53,7 +53,7 @@ A coordinator that had just started did not read ahead until the ledger next cha
 waiting batches queued for their executors behind every client's upload, so one of 7 MB took 0.6 s to load. They now have turns of their own. Neither change has been timed on a fleet.
 
 Workers that return one by one [no longer fetch each other's keys, or get each other's slices](bugs/restarted-workers-fetched-kept-keys.md). A worker stops warming its
-other sets once a sealed batch wants its cores. It never made shifted copies then. Clients [notice a dead connection](bugs/client-sat-on-a-dead-connection.md) within a second.
+other sets once a sealed batch wants its cores. It never made shifted copies then. Clients [notice a dead connection](bugs/client-sat-on-a-dead-connection.md) within a second, or three with one URL.
 
 ## What stands in the way of 5 s
 

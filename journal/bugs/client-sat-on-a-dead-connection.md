@@ -11,9 +11,9 @@ connections died together, or it had only one URL.
 
 | Request | Gets a spare |
 |---|---|
-| a long poll | once a second, at each coordinator in turn. The spare is dropped after a second |
+| a long poll | once a second, at each coordinator in turn, and at most every third second at any one. The spare is dropped after a second |
 | any other but a batch | after 0.75 s |
-| a sealed batch | after four hedge delays, if its coordinator is ready. With one URL, also once its `/readyz` is mute on old connections and answers on new ones |
+| a sealed batch | after four hedge delays and a second for each 10 kB, if its coordinator is ready. With one URL, also once its `/readyz` is mute on old connections and answers on new ones |
 | an open batch | never. It moves, and resumes, on that same sign |
 
 After any silence a request uses only new connections, and an open or large batch always does. The kernel probes a quiet connection each second,

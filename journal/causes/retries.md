@@ -69,5 +69,7 @@ Other broken promises:
 - [An upload that a proxy cut short was not sent again](../bugs/broken-upload-was-final.md)
 - [The documented Python client died on a load balancer's 503](../bugs/python-client-died-on-html.md)
 - [A waiting client sat on a dead connection](../bugs/client-sat-on-a-dead-connection.md)
+- [A spare doubled a slow upload](../bugs/spare-doubled-a-slow-upload.md)
+- [Spare polls filled a token's connections](../bugs/spare-polls-filled-a-token.md)
 - [The repeat of a saved batch got 413 just after a restart](../bugs/repeat-got-413-after-a-restart.md)
 - [A repeated `POST` got 409 beside a pipe](../bugs/repeated-post-got-409-beside-a-pipe.md)

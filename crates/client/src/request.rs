@@ -1,5 +1,6 @@
 //! What the client asks, apart from whom it asks and how often.
 
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -38,6 +39,8 @@ pub(crate) struct Request {
     pub long_poll_time: Duration,
     pub form: Form,
     pub has_ticket: bool,
+    /// Random, from 0 to 1, so that polls that begin together do not send their spares together.
+    pub phase: f64,
     has_unanswered_copy: AtomicBool,
     has_met_silence: AtomicBool,
     spares: AtomicU32,
@@ -73,6 +76,7 @@ impl Request {
             long_poll_time,
             form,
             has_ticket: false,
+            phase: RandomState::new().hash_one(path) as f64 / u64::MAX as f64,
             has_unanswered_copy: false.into(),
             has_met_silence: false.into(),
             spares: 0.into(),

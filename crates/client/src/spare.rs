@@ -18,6 +18,10 @@ use crate::request::{HEDGE_DELAY, Request, STALL_HEDGE_DELAYS_MAX};
 /// A long poll gets a spare this often, at each coordinator in turn. A spare is given up after as long, unanswered, and has then
 /// cost the ledger nothing.
 const POLL_SPARE_PERIOD: Duration = Duration::from_secs(1);
+/// A round has at least so many turns, however few the URLs, since each spare takes one of its token's connections.
+const POLL_TURNS_MIN: usize = 3;
+/// Buffers and relays may take a whole batch at once, and pass it on as slowly as this.
+const HIDDEN_BYTES_PER_S_MIN: f64 = 10e3;
 /// How long a refusal waits for the other copies of its request: twice the time that a coordinator holds a batch for the ids before it.
 const OTHER_COPIES_WAIT_MAX: Duration = Duration::from_secs(10);
 
@@ -34,7 +38,8 @@ impl Client {
         let renewed = self.on_new_connections();
         let own = if request.needs_new_connection() { &renewed } else { self };
         let mut first = Box::pin(own.exchange(coordinator, request, progress.clone()));
-        let mut turns = coordinator + 1;
+        let round = self.urls.len().max(POLL_TURNS_MIN) as f64;
+        let mut turns = 1.0 + (coordinator as f64 + request.phase * round) % round;
         loop {
             let is_due = async {
                 self.until_in_doubt(coordinator, request, &progress, turns).await;
@@ -43,7 +48,7 @@ impl Client {
             tokio::select! {
                 biased;
                 result = &mut first => return result,
-                () = is_due => turns = self.urls.len() - 1,
+                () = is_due => turns = round - 1.0,
             }
             request.note_spare();
             let mut spare = Box::pin(renewed.exchange(coordinator, request, progress.clone()));
@@ -69,9 +74,9 @@ impl Client {
     }
 
     /// Returns once the attempt is due a spare. For a long poll, that is after so many `turns`.
-    async fn until_in_doubt(&self, coordinator: usize, request: &Request, progress: &Progress, turns: usize) {
+    async fn until_in_doubt(&self, coordinator: usize, request: &Request, progress: &Progress, turns: f64) {
         if request.is_long_poll() {
-            return until_still_for(progress, POLL_SPARE_PERIOD * turns as u32).await;
+            return until_still_for(progress, POLL_SPARE_PERIOD.mul_f64(turns)).await;
         }
         if !request.is_batch {
             return until_still_for(progress, HEDGE_DELAY).await;
@@ -82,7 +87,8 @@ impl Client {
         // A save may take seconds, a slow link moves in bursts, and a second copy of a batch is dear.
         let sealed_at = Instant::now();
         let has_stood_long = async {
-            let patience = request.hedge_delay() * STALL_HEDGE_DELAYS_MAX;
+            let time_hidden = Duration::from_secs_f64(request.bytes() as f64 / HIDDEN_BYTES_PER_S_MIN);
+            let patience = request.hedge_delay() * STALL_HEDGE_DELAYS_MAX + time_hidden;
             until_still_for(progress, patience).await;
             until_still_for(progress, progress.time_sending_since(sealed_at).saturating_sub(patience)).await;
             self.on_new_connections().until_ready(coordinator).await

@@ -136,3 +136,24 @@ async fn an_open_batch_moves_before_its_seal() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_batch_that_may_still_be_in_a_relay_gets_no_spare() {
+    let mut cluster = Cluster::start(1).await;
+    let client = cluster.client.clone().with_patience(10 * PATIENCE);
+    let submitted = tokio::spawn(async move { client.submit(vec![0; 500_000].into(), "key").await });
+    cluster.sees("batch", 1).await;
+    // To the client, a late answer looks the same as a slow relay.
+    tokio::time::sleep(Duration::from_secs(5)).await;
+    cluster.answers.send_replace(true);
+    assert_eq!(submitted.await.unwrap().unwrap().attempts, 1);
+}
+
+#[tokio::test]
+async fn a_wait_at_one_url_pauses_between_its_spares() {
+    let mut cluster = Cluster::start(1).await;
+    let (client, start) = (cluster.client.clone().with_patience(10 * PATIENCE), tokio::time::Instant::now());
+    tokio::spawn(async move { client.outcome(7).await });
+    cluster.sees("poll", 3).await;
+    assert!(start.elapsed() >= Duration::from_secs(4));
+}
