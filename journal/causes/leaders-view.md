@@ -72,3 +72,4 @@ Other broken promises:
 - [After one small batch, a fleet that was far too small refused nothing](../bugs/small-batch-held-off-refusals.md)
 - [With `--serve-without-archive`, a leader that alone cannot reach the archive keeps the seat](../bugs/leader-without-its-archive-keeps-the-seat.md)
 - [Restarted workers fetched keys that others had kept](../bugs/restarted-workers-fetched-kept-keys.md)
+- [A new fleet waited 30 s for its keys](../bugs/new-fleet-waited-for-keys.md)

@@ -176,3 +176,22 @@ fn workers_that_stayed_stop_fetching_the_keys_of_those_that_are_back() {
     whole.bring_back(&Vec::from_iter(2..WORKERS));
     assert_eq!(whole.fetchers(), 0);
 }
+
+#[test]
+fn the_first_of_a_new_fleet_fetches_keys_at_once() {
+    let mut cluster = Cluster::new();
+    cluster.lose(0..WORKERS);
+    cluster.bring_back(&[WORKERS]);
+    assert_eq!(cluster.fetchers(), 1);
+}
+
+#[test]
+fn a_fleet_that_trickles_back_does_not_put_off_the_missing_keys() {
+    let mut cluster = Cluster::new();
+    cluster.lose(0..WORKERS);
+    for worker in 0..3 {
+        cluster.bring_back(&[worker]);
+        cluster.run(Duration::from_secs(1));
+    }
+    assert_ne!(cluster.fetchers(), 0);
+}

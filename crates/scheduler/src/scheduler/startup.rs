@@ -2,6 +2,7 @@
 //!
 //! The leader waits only while the fleet *grows*, so a worker that comes again and again, under any name, delays nothing.
 //! A leader that has lost every worker starts again in the same way. Otherwise the first to return would get all the work.
+//! That [`Regathering`] is short, since it holds up downloads too.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -27,6 +28,13 @@ pub(super) enum Startup {
     Proving,
     /// The leader also tells workers to fetch more keys.
     Complete,
+}
+
+/// A startup after the loss of every worker. It lasts one quiet time at most, and no time if the workers bring no keys.
+#[derive(Debug, Default)]
+pub(super) struct Regathering {
+    /// Counted from when the first worker was ready, even if that one is lost again.
+    ends_at: Option<Duration>,
 }
 
 /// How the fleet has grown since it last had no live worker.
@@ -71,6 +79,7 @@ impl Scheduler {
         let is_away = |worker: &Worker| matches!(worker.health, Health::Gone | Health::Down) || worker.is_starting();
         if self.startup != Startup::Listening && self.workers.iter().all(is_away) {
             (self.startup, self.growth) = (Startup::Listening, Growth::default());
+            self.regathering = Some(Regathering::default());
         }
         if self.startup == Startup::Complete {
             return false;
@@ -84,9 +93,13 @@ impl Scheduler {
         let prepared = ready.clone().filter(|worker| !is_opening(worker)).count() as u32;
         let (alive, ready) = (self.workers.alive(), ready.count() as u32);
         self.growth.observe([alive, ready, prepared], self.now);
+        let is_regathered = ready > 0 && self.has_regathered();
         let tuning = &self.config.tuning;
         let has_settled = |quiet| self.growth.has_settled(quiet, self.now);
-        if prepared >= self.config.workers_expected || (ready > 0 && has_settled(tuning.quiet_before_keys)) {
+        if is_regathered
+            || prepared >= self.config.workers_expected
+            || (ready > 0 && has_settled(tuning.quiet_before_keys))
+        {
             self.startup = Startup::Complete;
         } else if self.startup == Startup::Listening
             && has_settled(if 2 * prepared < alive { QUIET_WHILE_OPENING } else { self.quiet_before_proving() })
@@ -97,6 +110,14 @@ impl Scheduler {
             return false;
         }
         true
+    }
+
+    /// Asked only while a worker is ready.
+    fn has_regathered(&mut self) -> bool {
+        let Some(Regathering { ends_at }) = &mut self.regathering else { return false };
+        let holds_keys = |id| self.key_sets.placements.values().any(|placement| !placement.held_by(id).is_empty());
+        self.now >= *ends_at.get_or_insert(self.now + self.config.tuning.quiet_before_keys)
+            || !self.workers.ids().any(|id| self.workers[id].is_alive() && holds_keys(id))
     }
 
     /// Whether the workers that are back get no work yet, since more are probably coming.
