@@ -73,3 +73,4 @@ Other broken promises:
 - [With `--serve-without-archive`, a leader that alone cannot reach the archive keeps the seat](../bugs/leader-without-its-archive-keeps-the-seat.md)
 - [Restarted workers fetched keys that others had kept](../bugs/restarted-workers-fetched-kept-keys.md)
 - [A new fleet waited 30 s for its keys](../bugs/new-fleet-waited-for-keys.md)
+- [Sealed batches stayed in memory until the next tick](../bugs/sealed-batches-stayed-loaded-until-a-tick.md)

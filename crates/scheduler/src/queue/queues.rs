@@ -246,6 +246,13 @@ impl Queues {
         self.overloaded_since = is_overloaded.then(|| self.overloaded_since.unwrap_or(now));
     }
 
+    /// Loads and unloads the batches of this batch's queue alone.
+    pub fn advance_queue_of(&mut self, job: JobId, may_start: bool, sets: &KeySets, config: &Config, out: &mut Outbox) {
+        if let Some(&index) = self.by_job.get(&job) {
+            self.list[index].advance(may_start, config.tuning.batches_at_once, sets, out);
+        }
+    }
+
     /// Starts each ready batch, unless those ahead of it have `slices_max` slices between them. It would get no core, and would
     /// only cost the leader and the workers time and memory. A sealed batch waits for no open one, which may never be sealed.
     fn start_batches(&mut self, slices_max: usize, sets: &KeySets, now: Duration) {
