@@ -171,7 +171,7 @@ Tutti cuts one Plonk circuit into *slices*, which *workers* prove and a *leader*
 - [The whole job on one machine](one-machine.md), against `7d0ced82` and the baseline: `rollup` takes about 2.1 times less CPU, and `random` is as fast as it was.
 - [The target on real machines](target-run.md): 72 machines of Zen 5 keep every wait within 7.7 s through the loss of the leader's zone, and Zen 4 is too slow for that.
 - [Where the time goes](where-the-time-goes.md) on 72 machines with `rollup`: the cores are busy, and the long tail is a tenth of the wait.
-- [Towards twice the limit](twice-the-limit.md): the old program and the new on the same 72 machines, calm and through faults.
+- [Towards twice the limit](twice-the-limit.md): on the same 72 machines, the new program is hardly quicker than the old when calm, and 5 s quicker after the coordinators' loss of power.
 - [Sixteen rollups on separate machines](slot-run.md), with a proof due in every slot.
 - [A model's attempt to forge against `rollup`, and to lose its state](rollup-checks.md). It found no forgery, and one bug in the state's file.
 - [A model's attempt to take or freeze the bridge's ether](bridge-checks.md). The contract held, and a stranger had three ways to make an honest sequencer miss its deadline.
