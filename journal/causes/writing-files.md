@@ -70,3 +70,4 @@ Other broken promises:
 - [A file in an open folder was taken for a stream](../bugs/file-in-an-open-folder-was-a-stream.md)
 - [Files in UTF-16 were refused with no word of the cause](../bugs/utf-16-was-refused.md)
 - [The settler and the sequencer trusted nothing in a `--ca` file with a byte order mark](../bugs/ca-file-with-a-mark-trusted-nothing.md)
+- [A packed batch could replace a mirror's bundle](../bugs/a-batch-replaced-a-mirrors-bundle.md)

@@ -119,10 +119,14 @@ fn is_stored(path: &Path, kind: Kind) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let has_digest = name.split(['.', 'x', '-']).any(|part| hex::decode(part).is_ok_and(|bytes| bytes.len() == 32));
     match kind {
-        // A body's chunks are in a folder for their upload. Earlier versions had none.
+        // A body's chunks are in a folder for their upload. Earlier versions had none. A mirror writes them among its spares first.
         Kind::Batch(_) => {
             let is_among_bodies = folder_of(path).ancestors().take(2).any(|folder| folder.ends_with("bodies"));
-            is_among_bodies && (has_digest || name.starts_with("body."))
+            let is_a_mirrors = folder_of(path)
+                .ancestors()
+                .take(3)
+                .any(|it| it.ends_with("chain/bodies") || it.ends_with("spare-files"));
+            is_a_mirrors || (is_among_bodies && (has_digest || name.starts_with("body.")))
         }
         Kind::Blobs | Kind::BridgeList => {
             has_digest && folder_of(path).extension().is_some_and(|extension| extension == "blobs")
