@@ -33,3 +33,4 @@ Other broken promises:
 
 - [The first verifying key got 503 while new workers waited for the other coordinators](../bugs/first-key-was-refused-while-workers-waited.md)
 - [After a replay, a batch was proven with a seed of zeros](../bugs/replayed-batch-was-proven-with-zeros.md)
+- [An empty spare that could not be read halted the ledger](../bugs/an-unreadable-empty-spare-halted-the-ledger.md)

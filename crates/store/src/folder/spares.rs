@@ -181,6 +181,10 @@ pub fn misplaced(root: &Root, lots: &[String]) -> io::Result<BTreeMap<String, St
                 bundles.push(path);
                 continue;
             }
+            // Most spares are empty, and hold no entry even if the disk fails their reads.
+            if root.read_with(&path, |file| Ok(file.metadata()?.len() == 0))? != Some(false) {
+                continue;
+            }
             let is_written = match root.read(&path) {
                 Ok(bytes) => bytes.is_some_and(|bytes| envelope::open(bytes.into()).is_some()),
                 // It may hold an entry, which must then read as damaged.
