@@ -102,3 +102,8 @@ These ran on the tuning seeds, at `--slowness 0.9`, where the wait was about 4.3
 | A higher price for stealing | A quarter fewer stand-ins, and the same wait |
 | Stealing three slices at once; task by task in every batch; forecasts by the usual pace | Nothing, or 0.05 s more |
 | Small batches are never crowded | They end 0.8 s sooner, and the largest 1 s later |
+
+## A test that measured noise
+
+`a_batch_that_comes_all_at_its_seal_waits_like_a_whole_upload` compared the medians of nine seeds within 5%, and failed after these changes, at 10.47 s against 9.76. Ten such sets of nine gave 9.54 to 10.36 s for whole uploads,
+and 9.51 to 10.47 s for late ones. The means of all 90 were 9.99 and 10.00 s. So the test now takes the median of 90 seeds, the first nine among them, and allows 3%.

@@ -80,10 +80,12 @@ fn with_a_workers_memory_nearly_full_the_wait_from_the_seal_is_under_three_quart
 fn a_batch_that_comes_all_at_its_seal_waits_like_a_whole_upload() {
     let [whole, late] = [None, Some(Filling { late_share: 1.0, ..filling() })].map(|filling| {
         let fill = filling.map_or(0.0, |_| FILL);
-        quantile((0..9).map(|seed| second_batch(&cluster(seed, 56, 8, filling)).wait.as_secs_f64() - fill), 0.5)
+        // The median of nine seeds varies by 4%, which would hide as large a loss, or show one that is not there.
+        let wait = |seed| second_batch(&cluster(seed, 56, 8, filling)).wait.as_secs_f64() - fill;
+        quantile((0..90).into_par_iter().map(wait).collect::<Vec<_>>().into_iter(), 0.5)
     });
     println!("all at the seal: {late:.2} s against {whole:.2} s");
-    assert!(late <= 1.05 * whole);
+    assert!(late <= 1.03 * whole);
 }
 
 #[test]

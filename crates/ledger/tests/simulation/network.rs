@@ -426,7 +426,8 @@ impl Endpoint for Link {
             // Staging and committing a body's parts fail as creating them does.
             11 | 12 => (Create, postcard::from_bytes(rest).expect("a name")),
             // Only packs are listed by the page, or looked for by their names.
-            _ => (List, "chain/packs/"),
+            9 | 10 => (List, "chain/packs/"),
+            _ => panic!("the call {verb} is unknown"),
         };
         let Answer::Object(Some(answer)) = self.send(verb, name, request.clone()).await? else { unreachable!() };
         Ok(answer)

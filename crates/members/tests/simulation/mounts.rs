@@ -229,6 +229,8 @@ fn one_disk_with_a_snapshot_of_a_longer_branch_overwrites_no_others() {
             sleep_ms(5000).await;
             assert!(!files_with(1, "real").is_empty(), "the longer branch has won");
             until_named("lacks what most members have saved", 3).await;
+            sleep_ms(25_000).await;
+            assert!(!files_with(1, "real").is_empty(), "the longer branch has won");
         });
         assert!(tried.get() > 0);
     }

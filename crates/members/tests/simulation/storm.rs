@@ -176,9 +176,8 @@ fn five_members_lose_nothing_while_they_shelve_names_and_share_entries() {
 
 #[test]
 fn a_seed_replays() {
-    for seed in 0..20 {
-        let [first, second] =
-            [(); 2].map(|()| play(seed, 5, storm([few_names, shelved_and_staged_names][seed as usize % 2])));
+    for (seed, names) in (0..20).flat_map(|seed| [few_names, shelved_and_staged_names].map(|names| (seed, names))) {
+        let [first, second] = [(); 2].map(|()| play(seed, 5, storm(names)));
         assert!(first.entries == second.entries && first.counts == second.counts, "seed {seed}");
     }
 }
