@@ -82,7 +82,7 @@ fn a_batch_that_comes_all_at_its_seal_waits_like_a_whole_upload() {
         let fill = filling.map_or(0.0, |_| FILL);
         // The median of nine seeds varies by 4%, which would hide as large a loss, or show one that is not there.
         let wait = |seed| second_batch(&cluster(seed, 56, 8, filling)).wait.as_secs_f64() - fill;
-        quantile((0..90).into_par_iter().map(wait).collect::<Vec<_>>().into_iter(), 0.5)
+        quantile((0..90).into_par_iter().map(wait).collect::<Vec<_>>(), 0.5)
     });
     println!("all at the seal: {late:.2} s against {whole:.2} s");
     assert!(late <= 1.03 * whole);

@@ -421,8 +421,8 @@ impl Endpoint for Link {
         let ((_to, _ledger, verb), rest) =
             postcard::take_from_bytes::<(u8, Option<LedgerId>, usize)>(&request).expect("a call names its mirror");
         let (verb, name) = match verb {
-            0..3 => ([Append, Head, Beat][verb], ""),
-            3..8 => ([Create, Put, Get, List, Delete][verb - 3], postcard::from_bytes(rest).expect("a name")),
+            0..=2 => ([Append, Head, Beat][verb], ""),
+            3..=7 => ([Create, Put, Get, List, Delete][verb - 3], postcard::from_bytes(rest).expect("a name")),
             // Staging and committing a body's parts fail as creating them does.
             11 | 12 => (Create, postcard::from_bytes(rest).expect("a name")),
             // Only packs are listed by the page, or looked for by their names.
