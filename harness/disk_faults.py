@@ -357,9 +357,11 @@ def replace_archive(make_stand_in: Callable[[Trial], Path | None], trial: Trial)
 
 
 def demand_untouched(trial: Trial, before: dict[Path, bytes]) -> None:
-    """A leader learns of the change by its first write there, so one entry may be added, and the bodies of that moment."""
+    """A leader learns of the change by its first write there, so one entry may be added, and the bodies and the voucher of that moment."""
     after = copies.contents(trial.archive)
     added = [path for path in after.keys() - before.keys() if "bodies" not in path.parts and path.name[0] != "."]
+    vouchers = [path for path in added if path.name.startswith("confirmed-")]
+    added = [path for path in added if path not in vouchers[:1]]
     changed = [path for path in before if before[path] != after.get(path)]
     if len(added) > 1 or any("log" not in path.parts for path in added):
         changed += added

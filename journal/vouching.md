@@ -16,7 +16,7 @@ The bytes differ only if the archive takes a write after the mirrors have confir
 | Compare `--last-id` with the archive's ids | Rejected. Both runs may give the same id, and the manual says to go higher in doubt |
 | Write the attesting `Note` at once, and answer after it | Rejected. It needs no new object, but each save would wait for two appends, and quick batches would need a third more entries |
 | A marker in the body's folder | Rejected. The sweep would delete it, but a cancel has no such folder |
-| **One object, `chain/confirmed`, that names the entry** | **Chosen** |
+| **One object, `chain/confirmed-LEDGER`, that names the entry** | **Chosen** |
 
 The first two were run, and the next three were judged by reading.
 

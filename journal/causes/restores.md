@@ -111,3 +111,4 @@ Other broken promises:
 - [A backup's cancel denies a proof that a lost ledger published](../bugs/backups-cancel-denies-a-lost-proof.md)
 - [Two exits that nobody asked for](../bugs/two-exits-that-nobody-asked-for.md)
 - [After a restore with `--last-id`, the status's `backlog` could be too low](../bugs/restored-ledgers-backlog-was-too-low.md)
+- [A leader's voucher replaced another ledger's](../bugs/a-voucher-replaced-another-ledgers.md)

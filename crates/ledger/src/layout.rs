@@ -35,8 +35,8 @@ pub const EVIDENCE: &str = "chain/log/evidence/";
 pub const BACKUP_END: &str = "chain/backup-end";
 /// In a backup, shows that an update has begun since a restore.
 pub const BACKUP_RENEWED: &str = "chain/backup-renewed";
-/// In the archive, the last entry with an id or a cancel that its leader has seen confirmed.
-pub const CONFIRMED: &str = "chain/confirmed";
+/// In the archive, this and a ledger's id name the last entry with an id or a cancel that its leader has seen confirmed.
+pub const CONFIRMED: &str = "chain/confirmed-";
 /// Among a coordinator's own files, the names of the evidence that it has spread from another ledger's mark.
 pub const STRANGE_EVIDENCE: &str = "strange-evidence";
 /// These three belong to one mirror, and are never copied.

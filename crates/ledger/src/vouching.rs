@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use tokio::time::timeout;
-use tutti_records::Edit;
+use tutti_records::{Edit, LedgerId};
 use tutti_store::{Fault, Store};
 
 use crate::append::unattested;
@@ -29,6 +29,11 @@ pub fn needs_voucher(entry: &Entry) -> bool {
     entry.edits().iter().any(|edit| matches!(edit, Edit::Accept { .. } | Edit::Cancel { .. }))
 }
 
+/// Each ledger has its own, since a write may land after another ledger's archive has taken this one's place.
+fn name(ledger: LedgerId) -> String {
+    format!("{CONFIRMED}{ledger}")
+}
+
 /// The last entry that needs a voucher, unless the chain attests it.
 fn open_entry(chain: &Chain) -> Option<Position> {
     unattested(chain).find(|slot| needs_voucher(&slot.entry)).map(|slot| slot.entry.position())
@@ -46,8 +51,9 @@ impl Vouched {
             seen = Some(chain.head());
             // The parent counts if the last entry is destroyed.
             let marks = Vec::from_iter(chain.tip.last.parent.into_iter().chain(seen));
+            let name = name(chain.label().ledger);
             if open_entry(&chain).is_some()
-                && within(PATIENCE, node.copies.archive.jot(CONFIRMED, object::wrap(&encode(&marks)))).await.is_ok()
+                && within(PATIENCE, node.copies.archive.jot(&name, object::wrap(&encode(&marks)))).await.is_ok()
             {
                 self.0.set(Some(chain.position()));
             }
@@ -70,6 +76,6 @@ impl Vouched {
 }
 
 /// The entries that this copy shows to be confirmed in that way.
-pub async fn read(store: &dyn Store) -> Result<Vec<Mark>, Fault> {
-    Ok(object::get(store, CONFIRMED).await?.readable().and_then(|it| decode(&it.payload)).unwrap_or_default())
+pub async fn read(store: &dyn Store, ledger: LedgerId) -> Result<Vec<Mark>, Fault> {
+    Ok(object::get(store, &name(ledger)).await?.readable().and_then(|it| decode(&it.payload)).unwrap_or_default())
 }

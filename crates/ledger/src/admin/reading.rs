@@ -106,7 +106,9 @@ impl Gathered {
                 None => label::owner_of_entries(&*store).await?.map(|ledger| Label { ledger, era: 0 }),
             };
             let (markers, evidence) = (layout::markers(&*store).await?, evidence::read(&*store).await?);
-            self.vouched.extend(vouching::read(&*store).await?);
+            if let Some(label) = label {
+                self.vouched.extend(vouching::read(&*store, label.ledger).await?);
+            }
             Ok::<_, Error>((label, markers, evidence, self.pool.add(&store, mirror, |_| true, search).await?))
         };
         let (label, markers, evidence, held) = read.await.map_err(|error| error.of(&name))?;

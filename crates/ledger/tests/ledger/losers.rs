@@ -62,7 +62,7 @@ async fn a_restore_keeps_a_last_batch_or_cancel_that_its_client_may_have_heard_o
     let voucher_faults = [None, Some(Spoil::Slow(Duration::from_millis(50))), Some(down()), Some(Spoil::Hold)];
     for (fault, cancels) in voucher_faults.iter().flat_map(|fault| [(fault.clone(), false), (fault.clone(), true)]) {
         let (rig, term) = Rig::led(1).await;
-        rig.hosts[0].archive.spoil(move |_, name| fault.clone().filter(|_| name == "chain/confirmed"));
+        rig.hosts[0].archive.spoil(move |_, name| fault.clone().filter(|_| name.starts_with("chain/confirmed")));
         save(&term, "last").await.unwrap();
         if cancels {
             cancel(&term, 1).await;
